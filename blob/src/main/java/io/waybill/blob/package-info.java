@@ -1,0 +1,2 @@
+/** A local S3 service for tests, demos and benchmarks. */
+package io.waybill.blob;

@@ -1,0 +1,37 @@
+package io.waybill.catalog;
+
+/** What a request asks of the catalog. Fingerprints hold these names, so they must not change. */
+public enum Operation {
+    LIST_NAMESPACES(false),
+    CREATE_NAMESPACE(true),
+    LOAD_NAMESPACE(false),
+    NAMESPACE_EXISTS(false),
+    UPDATE_NAMESPACE(true),
+    DROP_NAMESPACE(true),
+    LIST_TABLES(false),
+    CREATE_TABLE(true),
+    REGISTER_TABLE(true),
+    UNREGISTER_TABLE(true),
+    TABLE_EXISTS(false),
+    LOAD_TABLE(false),
+    LOAD_CHANGES(false),
+    COMMIT_TABLE(true),
+    APPEND(true),
+    COMMIT_TRANSACTION(true),
+    RENAME_TABLE(true),
+    DROP_TABLE(true),
+    LOOK_UP_KEY(false),
+    /** Between nodes only: takes, ends or books a turn at a table's owner. */
+    TURN(false);
+
+    private final boolean mutates;
+
+    Operation(boolean mutates) {
+        this.mutates = mutates;
+    }
+
+    /** Whether it is decided under an idempotency key. */
+    public boolean mutates() {
+        return mutates;
+    }
+}

@@ -1,0 +1,42 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Problem;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * The catalog's answer.
+ *
+ * @param body JSON, or empty
+ * @param gzipped whether the body is gzip-compressed, as table metadata is
+ */
+public record Reply(int status, Map<String, String> headers, byte[] body, boolean gzipped) {
+    public static Reply json(JsonNode body) {
+        return new Reply(200, Map.of(), body.toString().getBytes(UTF_8), false);
+    }
+
+    public static Reply noContent() {
+        return new Reply(204, Map.of(), new byte[0], false);
+    }
+
+    /** A failure in Iceberg's error format. */
+    public static Reply error(Problem problem, String message) {
+        ObjectNode body = JsonUtil.mapper().createObjectNode();
+        body.putObject("error")
+                .put("message", message)
+                .put("type", problem.type())
+                .put("code", problem.status());
+        return new Reply(problem.status(), Map.of(), body.toString().getBytes(UTF_8), false);
+    }
+
+    public Reply with(String header, Object value) {
+        Map<String, String> more = new LinkedHashMap<>(headers);
+        more.put(header, value.toString());
+        return new Reply(status, more, body, gzipped);
+    }
+}

@@ -1,0 +1,13 @@
+package io.waybill.catalog;
+
+import java.util.List;
+
+/**
+ * What an operator decides about the catalog.
+ *
+ * @param warehouses the locations that the catalog may read and write; new tables go under the first
+ * @param checkDataFiles whether new data and delete files must exist inside a warehouse
+ * @param cacheBytes the heap that cached tables and manifest lists may take
+ * @param maxInFlight the changes that this node works on at once; beyond that it answers 429
+ */
+public record Settings(List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight) {}

@@ -1,0 +1,2 @@
+/** The commit path: keys, table owners, pipelining and turns. */
+package io.waybill.catalog;

@@ -1,0 +1,2 @@
+/** An Iceberg catalog for Spark, Flink and other Java engines. */
+package io.waybill.client;

@@ -1,0 +1,2 @@
+/** The demo, the load generator, fault injection and tests on real processes. */
+package io.waybill.harness;

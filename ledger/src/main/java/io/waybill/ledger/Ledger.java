@@ -1,0 +1,41 @@
+package io.waybill.ledger;
+
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An ordered store of rows, and a record of idempotency keys, that changes only through conditional commands.
+ *
+ * <p>Futures fail with {@link UnavailableException} when no majority answers in bounded time. They may complete on the
+ * ledger's own threads, so callers wait for them instead of chaining work onto them.
+ */
+public interface Ledger {
+    /** How long an unseen key is accepted after it was minted, and how long a record answers after its decision. */
+    Duration KEY_LIFETIME = Duration.ofHours(24);
+
+    /**
+     * Has the log decide a command, re-driving it through elections. Completes once this node's rows include the
+     * decision. One node's commands reach the log in the order of the calls, unless a fault reorders them. After a
+     * failure the command may still take effect.
+     */
+    CompletableFuture<Verdict> propose(Command command);
+
+    /** Completes once this node's rows include every command that was decided before the call. */
+    CompletableFuture<Void> sync();
+
+    /** This node's newest rows. Two reads may see different log positions, but never part of a command. */
+    Rows rows();
+
+    /** Reads this node's rows at one log position. */
+    <T> T read(Function<Rows, T> reader);
+
+    /** This node's record of a key, or null if it has none that still answers. */
+    @Nullable
+    KeyRecord record(UUID key);
+
+    /** The ledger's time in epoch milliseconds, which one wrong clock cannot move. Current after {@link #sync}. */
+    long now();
+}

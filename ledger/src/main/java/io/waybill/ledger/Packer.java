@@ -1,0 +1,77 @@
+package io.waybill.ledger;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+
+/** Builds the compact byte strings that keys, values and commands are made of. {@link Unpacker} reads them. */
+public final class Packer {
+    private byte[] buffer = new byte[64];
+    private int size;
+
+    /** One byte. */
+    public Packer tag(int value) {
+        reserve(1);
+        buffer[size++] = (byte) value;
+        return this;
+    }
+
+    public Packer flag(boolean value) {
+        return tag(value ? 1 : 0);
+    }
+
+    /** Eight bytes, which sort as unsigned numbers do. */
+    public Packer fixed(long value) {
+        for (int shift = 56; shift >= 0; shift -= 8) {
+            tag((int) (value >>> shift));
+        }
+        return this;
+    }
+
+    /** Seven bits to a byte, so small numbers are short. */
+    public Packer number(long value) {
+        long rest = value;
+        for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+            tag((int) rest | 0x80);
+        }
+        return tag((int) rest);
+    }
+
+    /** The bytes after their length. */
+    public Packer bytes(byte[] value) {
+        return number(value.length).raw(value);
+    }
+
+    public Packer text(String value) {
+        return bytes(value.getBytes(UTF_8));
+    }
+
+    /** The bytes alone. */
+    public Packer raw(byte[] value) {
+        reserve(value.length);
+        System.arraycopy(value, 0, buffer, size, value.length);
+        size += value.length;
+        return this;
+    }
+
+    public byte[] pack() {
+        return Arrays.copyOf(buffer, size);
+    }
+
+    /** The first key after all those that start with what has been packed. */
+    public byte[] packEnd() {
+        int length = size;
+        while (buffer[length - 1] == (byte) 0xFF) {
+            length--;
+        }
+        byte[] end = Arrays.copyOf(buffer, length);
+        end[length - 1]++;
+        return end;
+    }
+
+    private void reserve(int more) {
+        if (size + more > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(size + more, buffer.length * 2));
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The replicated store of rows and idempotency keys. */
+package io.waybill.ledger;

@@ -1,0 +1,21 @@
+package io.waybill.protocol;
+
+/** The HTTP headers that Waybill reads and writes. */
+public final class Headers {
+    /** Request: a UUIDv7 under which a change takes effect at most once. */
+    public static final String KEY = "Idempotency-Key";
+
+    /** Request: {@code true} lets the catalog move an append or compaction onto a newer base; {@code false} forbids it. */
+    public static final String REBASE = "Waybill-Rebase";
+
+    /** Request: who is asking, so that a writer that lost can be given a turn. {@code /v1/config} hands one out. */
+    public static final String CLIENT = "Waybill-Client";
+
+    /** Reply: the snapshot that the original commit added. */
+    public static final String SNAPSHOT_ID = "Waybill-Snapshot-Id";
+
+    /** Reply: whether the outcome was decided by an earlier request. */
+    public static final String REPLAYED = "Waybill-Replayed";
+
+    private Headers() {}
+}

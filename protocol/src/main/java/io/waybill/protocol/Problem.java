@@ -1,0 +1,45 @@
+package io.waybill.protocol;
+
+/** Every way in which a request can fail. Key records store the position of a constant, so add new ones at the end. */
+public enum Problem {
+    BAD_REQUEST(400, "BadRequestException"),
+    NOT_AUTHORIZED(401, "NotAuthorizedException"),
+    FORBIDDEN(403, "ForbiddenException"),
+    NO_SUCH_NAMESPACE(404, "NoSuchNamespaceException"),
+    NO_SUCH_TABLE(404, "NoSuchTableException"),
+    NO_SUCH_VIEW(404, "NoSuchViewException"),
+    NOT_FOUND(404, "NotFoundException"),
+    ALREADY_EXISTS(409, "AlreadyExistsException"),
+    NAMESPACE_NOT_EMPTY(409, "NamespaceNotEmptyException"),
+    CONFLICT(409, "CommitFailedException"),
+    TOO_LARGE(413, "RequestTooLargeException"),
+    UNPROCESSABLE(422, "UnprocessableEntityException"),
+    KEY_EXPIRED(422, "IdempotencyKeyExpiredException"),
+    KEY_REUSED(422, "IdempotencyKeyReusedException"),
+    ALREADY_COMMITTED(422, "AlreadyCommittedException"),
+    OVERLOADED(429, "TooManyRequestsException"),
+    INTERNAL(500, "ServiceFailureException"),
+    UNAVAILABLE(503, "ServiceUnavailableException");
+
+    private final int status;
+    private final String type;
+
+    Problem(int status, String type) {
+        this.status = status;
+        this.type = type;
+    }
+
+    public int status() {
+        return status;
+    }
+
+    /** The {@code type} in Iceberg's error format. */
+    public String type() {
+        return type;
+    }
+
+    /** Whether the request is refused for good. Otherwise it may be sent again, and may even have landed. */
+    public boolean isFinal() {
+        return status < 429;
+    }
+}

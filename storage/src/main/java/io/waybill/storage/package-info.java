@@ -1,0 +1,2 @@
+/** Iceberg FileIO implementations for the warehouse. */
+package io.waybill.storage;

@@ -1,0 +1,2 @@
+/** Iceberg's rules, applied to tables that are kept as rows. */
+package io.waybill.tables;
