@@ -1,0 +1,211 @@
+package io.waybill.cli;
+
+import static java.util.stream.Collectors.joining;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link LocalCluster} is made of, and the config and command line of each of its processes. */
+public final class ClusterPlan {
+    private final Path dir;
+    private final @Nullable ClusterFile existing;
+    private final Map<String, String> config = new TreeMap<>(Map.of("warehouse", "s3://warehouse"));
+    private final List<String> jvmOptions = new ArrayList<>();
+    private Class<?> nodeMain = Main.class;
+    private List<String> nodeArguments = List.of("serve", "--config");
+    private @Nullable Ports ports;
+    private int nodes = 3;
+    private int voters;
+    private boolean tethered = true;
+
+    ClusterPlan(Path dir) {
+        try {
+            this.dir = Files.isDirectory(dir)
+                    ? dir.toRealPath()
+                    : Files.createDirectories(dir).toRealPath();
+        } catch (IOException e) {
+            throw new Failure("Cannot use " + dir + " as the cluster's directory: " + e, e);
+        }
+        existing = ClusterFile.read(this.dir).orElse(null);
+        if (existing != null) {
+            ports = new Ports(existing.port());
+            nodes = existing.nodes().size();
+            voters = existing.voters();
+        }
+    }
+
+    /** How many nodes. Unless {@link #voters} says otherwise, five all vote, and of other numbers the first three. */
+    public ClusterPlan nodes(int count) {
+        if (count < 1 || count > Ports.MAX_NODES) {
+            throw new Failure("A local cluster has 1 to " + Ports.MAX_NODES + " nodes, not " + count + ".");
+        }
+        nodes = existing == null ? count : Math.max(count, existing.nodes().size());
+        return this;
+    }
+
+    public ClusterPlan voters(int count) {
+        voters = count;
+        return this;
+    }
+
+    /** The first of a hundred ports, and the first node's. */
+    public ClusterPlan port(int first) {
+        if (existing != null && existing.port() != first) {
+            throw new Failure("The cluster in " + dir + " was made with --port " + existing.port()
+                    + ". Use that port, or another --dir.");
+        }
+        ports = new Ports(first);
+        return this;
+    }
+
+    /** Adds a line to every node's config file, or replaces one. */
+    public ClusterPlan config(String key, String value) {
+        config.put(key, value);
+        return this;
+    }
+
+    /** Options for the nodes' JVMs, which override the standard ones. */
+    public ClusterPlan jvmOptions(String... options) {
+        jvmOptions.addAll(List.of(options));
+        return this;
+    }
+
+    /** Runs nodes as {@code main(arguments..., configFile)} instead of {@code waybill serve}. */
+    public ClusterPlan nodeMain(Class<?> main, String... arguments) {
+        nodeMain = main;
+        nodeArguments = List.of(arguments);
+        return this;
+    }
+
+    /** Lets the processes outlive this one. */
+    public ClusterPlan detached() {
+        tethered = false;
+        return this;
+    }
+
+    /** Writes the config files and starts nothing, so that data can be put in place first. */
+    public LocalCluster build() {
+        return new LocalCluster(this);
+    }
+
+    /** Starts the cluster, and waits until it is ready. */
+    public LocalCluster start() {
+        LocalCluster cluster = build();
+        try {
+            return cluster.start();
+        } catch (RuntimeException e) {
+            if (tethered && existing == null) {
+                cluster.close();
+            }
+            throw e;
+        }
+    }
+
+    LocalService blob() {
+        Path data = dir.resolve("blob");
+        int port = ports().blob();
+        List<String> arguments = List.of("--dir", data.toString(), "--port", Integer.toString(port));
+        JavaProcess process = JavaProcess.of(data, tethered, List.of("-Xmx1g"), blobMain(), arguments);
+        return new LocalService(data, List.of(port), "/_control", process);
+    }
+
+    private static Class<?> blobMain() {
+        try {
+            return Class.forName("io.waybill.blob.BlobMain");
+        } catch (ClassNotFoundException e) {
+            throw new Failure("The blob service is not built.", e);
+        }
+    }
+
+    LocalService node(int number) {
+        Path data = dir.resolve("n" + number);
+        List<String> options = new ArrayList<>(List.of("-Xmx" + heapMegabytes() + "m"));
+        options.addAll(jvmOptions);
+        List<String> arguments = new ArrayList<>(nodeArguments);
+        arguments.add(writeConfig(number, data).toString());
+        JavaProcess process = JavaProcess.of(data, tethered, options, nodeMain, arguments);
+        return new LocalService(data, List.of(ports().http(number), ports().raft(number)), "/readyz", process);
+    }
+
+    Path dir() {
+        return dir;
+    }
+
+    Ports ports() {
+        if (ports == null) {
+            ports = Ports.claimFree();
+        }
+        return ports;
+    }
+
+    int nodeCount() {
+        return nodes;
+    }
+
+    int voterCount() {
+        return voters > 0 ? voters : nodes == 5 ? 5 : Math.min(nodes, 3);
+    }
+
+    String warehouse() {
+        return config.getOrDefault("warehouse", "");
+    }
+
+    Map<String, String> storageProperties() {
+        return Map.of(
+                "s3.endpoint",
+                URI.create("http://" + Ports.HOST + ":" + ports().blob()).toString());
+    }
+
+    Map<String, String> clientProperties() {
+        Map<String, String> properties = new TreeMap<>(storageProperties());
+        properties.put("uri", "http://" + Ports.HOST + ":" + ports().http(1));
+        return properties;
+    }
+
+    private Path writeConfig(int number, Path data) {
+        Properties properties = new Properties();
+        properties.put("node.id", "n" + number);
+        properties.put("data.dir", data.toString());
+        properties.put(
+                "members",
+                IntStream.rangeClosed(1, voterCount())
+                        .mapToObj(voter -> "n" + voter + "=" + address(voter))
+                        .collect(joining(",")));
+        storageProperties().forEach((key, value) -> {
+            properties.put("storage." + key, value);
+            properties.put("client." + key, value);
+        });
+        properties.putAll(config);
+        Path file = Path.of(data + ".properties");
+        try (Writer out = Files.newBufferedWriter(file)) {
+            properties.store(out, "Written each time the local cluster starts.");
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private String address(int number) {
+        return Ports.HOST + ":" + ports().http(number) + ":" + ports().raft(number);
+    }
+
+    /** The nodes share a third of the machine. RocksDB, the page cache and the clients need the rest. */
+    private long heapMegabytes() {
+        long memory =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((memory >> 20) / 3 / nodes, 512, 8192);
+    }
+}

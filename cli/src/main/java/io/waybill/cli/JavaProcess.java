@@ -1,0 +1,192 @@
+package io.waybill.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JVM on this one's class path, which can be stopped and started again.
+ *
+ * <p>It is known by a path in its command line, not by a saved pid. So a later command can find it, and a pid that the
+ * system has since given to something else is never signalled.
+ */
+public final class JavaProcess {
+    private static final String MARK = "-Dwaybill.process=";
+    private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
+
+    private final Path name;
+    private final List<String> arguments;
+    // Holding the process keeps its standard input open, which is what a tethered child watches.
+    private @Nullable Process child;
+
+    /**
+     * @param name an absolute path that no other process uses; output is appended to {@code name.log}
+     * @param arguments what follows {@code java}
+     */
+    JavaProcess(Path name, List<String> arguments) {
+        this.name = name;
+        this.arguments = List.copyOf(arguments);
+    }
+
+    /** A process that dies with this one, and logs to {@code name.log}. It is not started yet. */
+    public static JavaProcess tethered(Path name, List<String> jvmOptions, Class<?> main, String... arguments) {
+        return of(name, true, jvmOptions, main, List.of(arguments));
+    }
+
+    static JavaProcess of(Path name, boolean tethered, List<String> jvmOptions, Class<?> main, List<String> arguments) {
+        List<String> all = new ArrayList<>(standardOptions());
+        all.addAll(jvmOptions);
+        if (tethered) {
+            all.add(Tether.class.getName());
+        }
+        all.add(main.getName());
+        all.addAll(arguments);
+        return new JavaProcess(name.toAbsolutePath(), all);
+    }
+
+    /** Starts it unless it is running. */
+    public synchronized void start() {
+        if (isRunning()) {
+            return;
+        }
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(MARK + name);
+        command.addAll(arguments);
+        ProcessBuilder builder =
+                new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
+        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        try {
+            child = builder.start();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public boolean isRunning() {
+        return handle().isPresent();
+    }
+
+    /** Its pid, or 0 if it is not running. */
+    public long pid() {
+        return handle().map(ProcessHandle::pid).orElse(0L);
+    }
+
+    /** Asks it to stop and waits, then kills it if it has not. */
+    public void stop() {
+        resume();
+        handle().ifPresent(process -> {
+            process.destroy();
+            if (!awaitExit(process)) {
+                kill();
+            }
+        });
+    }
+
+    /** Ends it as a crash would, and waits until it is gone. */
+    public void kill() {
+        handle().ifPresent(process -> {
+            process.destroyForcibly();
+            if (!awaitExit(process)) {
+                throw new Failure("Process " + process.pid() + " (" + name + ") does not end.");
+            }
+        });
+    }
+
+    /** Freezes it: its connections stay open and nothing answers. */
+    public void pause() {
+        signal("STOP");
+    }
+
+    public void resume() {
+        signal("CONT");
+    }
+
+    /** Waits for a process that this one started to end by itself, and returns its exit status. */
+    public int awaitStatus(Duration limit) throws InterruptedException {
+        Process started = started().orElseThrow();
+        if (!started.waitFor(limit)) {
+            throw new Failure(name.getFileName() + " is still running after " + limit.toSeconds() + " s." + logTail());
+        }
+        return started.exitValue();
+    }
+
+    public Path log() {
+        return Path.of(name + ".log");
+    }
+
+    /** The end of its log, set out to follow a sentence that says what failed. */
+    public String logTail() {
+        try {
+            List<String> lines =
+                    new String(Files.readAllBytes(log()), UTF_8).lines().toList();
+            return " Its log, " + log() + ", ends:\n  "
+                    + String.join("\n  ", lines.subList(Math.max(0, lines.size() - 20), lines.size()));
+        } catch (IOException e) {
+            return " Its log cannot be read: " + e;
+        }
+    }
+
+    private synchronized Optional<Process> started() {
+        return Optional.ofNullable(child);
+    }
+
+    private Optional<ProcessHandle> handle() {
+        return started()
+                .filter(Process::isAlive)
+                .map(Process::toHandle)
+                .or(() -> ProcessHandle.allProcesses().filter(this::isMarked).findAny());
+    }
+
+    private boolean isMarked(ProcessHandle process) {
+        return Stream.of(process.info().arguments().orElse(new String[0]))
+                .limit(1)
+                .anyMatch((MARK + name)::equals);
+    }
+
+    private boolean awaitExit(ProcessHandle process) {
+        Optional<Process> own = started().filter(started -> started.pid() == process.pid());
+        if (own.isPresent()) {
+            return Await.until(TIME_TO_STOP, () -> !own.get().isAlive());
+        }
+        // The command line goes a moment before the ports and locks do. The pid may never go: where nothing reaps
+        // orphans, as in many containers, it stays as a zombie.
+        boolean ended = Await.until(TIME_TO_STOP, () -> !isMarked(process));
+        Await.until(Duration.ofSeconds(1), () -> !process.isAlive());
+        return ended;
+    }
+
+    private void signal(String signal) {
+        handle().ifPresent(process -> {
+            try {
+                new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                        .start()
+                        .onExit()
+                        .join();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private static List<String> standardOptions() {
+        try {
+            return Resources.readLines(Resources.getResource(JavaProcess.class, "jvm.options"), UTF_8).stream()
+                    .filter(line -> line.startsWith("-"))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.waybill.cli;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * The blob service and catalog nodes as processes on loopback. Unless detached, they die with this process.
+ *
+ * {@snippet :
+ * try (LocalCluster cluster = LocalCluster.in(dir).config("check-data-files", "false").start()) {
+ *     catalog.initialize("local", cluster.clientProperties());
+ *     cluster.leader().kill();
+ * }
+ * }
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final ClusterPlan plan;
+    private final LocalService blob;
+    private final List<LocalService> nodes = new CopyOnWriteArrayList<>();
+
+    LocalCluster(ClusterPlan plan) {
+        this.plan = plan;
+        this.blob = plan.blob();
+        for (int number = 1; number <= plan.nodeCount(); number++) {
+            nodes.add(plan.node(number));
+        }
+    }
+
+    /** Plans a cluster in a directory: three nodes on free ports, or whatever the directory already holds. */
+    public static ClusterPlan in(Path dir) {
+        return new ClusterPlan(dir);
+    }
+
+    /** Starts whichever processes are not running, and waits until all are ready. */
+    public LocalCluster start() {
+        services().forEach(LocalService::requirePorts);
+        services().forEach(LocalService::start);
+        save();
+        services().forEach(LocalService::awaitReady);
+        return this;
+    }
+
+    /** Starts one more node, which does not vote, and waits until it is ready. */
+    public synchronized LocalService addNode() {
+        LocalService node = plan.node(nodes.size() + 1);
+        nodes.add(node);
+        start(node);
+        return node.awaitReady();
+    }
+
+    /** Every node, running or not, from n1 on. */
+    public List<LocalService> nodes() {
+        return List.copyOf(nodes);
+    }
+
+    public LocalService node(String id) {
+        return find(id).orElseThrow(() -> new IllegalArgumentException("No node " + id));
+    }
+
+    public LocalService blob() {
+        return blob;
+    }
+
+    /** Waits for a node that says it is the leader. */
+    public LocalService leader() {
+        return Await.value(Duration.ofMinutes(1), this::findLeader)
+                .orElseThrow(() -> new Failure("The cluster in " + dir() + " has no leader."));
+    }
+
+    public List<URI> uris() {
+        return nodes.stream().map(LocalService::uri).toList();
+    }
+
+    /** What an Iceberg client needs: the first node's URI, and how to reach the blob service. */
+    public Map<String, String> clientProperties() {
+        return plan.clientProperties();
+    }
+
+    /** The FileIO properties that reach the blob service. */
+    public Map<String, String> storageProperties() {
+        return plan.storageProperties();
+    }
+
+    public String warehouse() {
+        return plan.warehouse();
+    }
+
+    public Path dir() {
+        return plan.dir();
+    }
+
+    public Ports ports() {
+        return plan.ports();
+    }
+
+    /** A planned stop of every process. The data stays. */
+    public void stop() {
+        nodes.parallelStream().forEach(LocalService::stop);
+        blob.stop();
+    }
+
+    /** Kills every process. The data stays. */
+    @Override
+    public void close() {
+        services().forEach(LocalService::kill);
+    }
+
+    /** Kills every process and deletes the cluster's directory. */
+    public void destroy() {
+        close();
+        LocalService.delete(dir());
+    }
+
+    private void start(LocalService node) {
+        node.start();
+        save();
+    }
+
+    private void save() {
+        ClusterFile.of(this, plan.voterCount()).write(dir());
+    }
+
+    private List<LocalService> services() {
+        List<LocalService> all = new ArrayList<>(nodes);
+        all.addFirst(blob);
+        return all;
+    }
+
+    private Optional<LocalService> find(String id) {
+        return nodes.stream().filter(node -> node.id().equals(id)).findAny();
+    }
+
+    private Optional<LocalService> findLeader() {
+        return nodes.stream()
+                .filter(node -> Api.get(node.uri().resolve("/v1/nodes"))
+                        .path("leader")
+                        .asText()
+                        .equals(node.id()))
+                .findAny();
+    }
+}

@@ -1,0 +1,122 @@
+package io.waybill.cli;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** One process of a {@link LocalCluster}: a node, or the blob service. */
+public final class LocalService {
+    private static final Duration TIME_TO_START = Duration.ofMinutes(3);
+
+    private final Path data;
+    private final List<Integer> ports;
+    private final String readyPath;
+    private final JavaProcess process;
+
+    /** @param ports those it listens on, HTTP first */
+    LocalService(Path data, List<Integer> ports, String readyPath, JavaProcess process) {
+        this.data = data;
+        this.ports = ports;
+        this.readyPath = readyPath;
+        this.process = process;
+    }
+
+    public String id() {
+        return data.getFileName().toString();
+    }
+
+    public URI uri() {
+        return URI.create("http://" + Ports.HOST + ":" + ports.getFirst());
+    }
+
+    /** Everything it stores. Its config and log are beside this directory. */
+    public Path data() {
+        return data;
+    }
+
+    public JavaProcess process() {
+        return process;
+    }
+
+    public boolean isRunning() {
+        return process.isRunning();
+    }
+
+    /** Starts it unless it is running, and does not wait for it to be ready. */
+    public LocalService start() {
+        requirePorts();
+        process.start();
+        return this;
+    }
+
+    public boolean isReady() {
+        return Api.answersOk(uri().resolve(readyPath));
+    }
+
+    public LocalService awaitReady() {
+        if (!Await.until(TIME_TO_START, () -> !isRunning() || isReady())) {
+            throw new Failure(id() + " is not ready after " + TIME_TO_START.toSeconds() + " s." + process.logTail());
+        }
+        if (!isRunning()) {
+            throw new Failure(id() + " stopped." + process.logTail());
+        }
+        return this;
+    }
+
+    /** A planned stop. */
+    public void stop() {
+        process.stop();
+    }
+
+    /** A crash. */
+    public void kill() {
+        process.kill();
+    }
+
+    public void pause() {
+        process.pause();
+    }
+
+    public void resume() {
+        process.resume();
+    }
+
+    /** A planned stop, then a start that waits until it is ready. */
+    public void restart() {
+        stop();
+        start().awaitReady();
+    }
+
+    /** Kills it and deletes its data. */
+    public void wipe() {
+        kill();
+        delete(data);
+    }
+
+    @Override
+    public String toString() {
+        return id();
+    }
+
+    void requirePorts() {
+        if (!isRunning()) {
+            ports.forEach(port -> Ports.requireFree(port, id()));
+        }
+    }
+
+    static void delete(Path directory) {
+        try {
+            if (Files.exists(directory)) {
+                MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

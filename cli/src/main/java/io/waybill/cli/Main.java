@@ -1,0 +1,51 @@
+package io.waybill.cli;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code waybill} command. */
+@Command(
+        name = "waybill",
+        description = "A replicated Apache Iceberg REST catalog with exactly-once commits.",
+        mixinStandardHelpOptions = true,
+        versionProvider = Main.Version.class,
+        scope = ScopeType.INHERIT,
+        usageHelpAutoWidth = true,
+        subcommands = {UpCommand.class, DownCommand.class})
+public final class Main {
+    private Main() {}
+
+    public static void main(String[] args) {
+        run(args);
+    }
+
+    /** Runs a command, one of the product's or of {@code more}, and exits with its status. */
+    public static void run(String[] args, Class<?>... more) {
+        System.exit(commandLine(more).execute(args));
+    }
+
+    public static CommandLine commandLine(Class<?>... more) {
+        CommandLine waybill = new CommandLine(new Main());
+        for (Class<?> command : more) {
+            waybill.addSubcommand(command);
+        }
+        return waybill.setExpandAtFiles(false).setExecutionExceptionHandler((e, command, _) -> {
+            switch (e) {
+                case Failure _ -> command.getErr().println("waybill: " + e.getMessage());
+                case IOException _, UncheckedIOException _ -> command.getErr().println("waybill: " + e);
+                default -> e.printStackTrace(command.getErr());
+            }
+            return 1;
+        });
+    }
+
+    static final class Version implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"Waybill " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+}

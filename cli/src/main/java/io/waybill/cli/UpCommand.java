@@ -1,0 +1,59 @@
+package io.waybill.cli;
+
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "up", description = "Start a cluster on this machine, or those of its nodes that are not running.")
+final class UpCommand implements Callable<Integer> {
+    static final int DEFAULT_PORT = 8181;
+
+    @Mixin
+    private ClusterDirectory dir = new ClusterDirectory();
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3, or those it has.")
+    private @Nullable Integer nodes;
+
+    @Option(names = "--port", description = "The first of 100 ports. Default: 8181, or the one it has.")
+    private @Nullable Integer port;
+
+    @Option(names = "--detach", description = "Return once it is ready, and leave it running.")
+    private boolean detach;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        LocalCluster cluster = plan().start();
+        for (LocalService node : cluster.nodes()) {
+            System.out.printf(
+                    "%-5s %s  pid %d%n", node.id(), node.uri(), node.process().pid());
+        }
+        System.out.printf(
+                "%nIceberg catalog  %1$s%nConsole          %1$s/console/%n",
+                cluster.uris().getFirst());
+        System.out.printf("Data and logs    %s%n%n", cluster.dir());
+        if (detach) {
+            System.out.println("Ready. Stop it with: waybill down --dir " + cluster.dir());
+        } else {
+            System.out.println("Ready. Ctrl-C stops it and keeps the data.");
+            Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
+            while (cluster.blob().isRunning() || cluster.nodes().stream().anyMatch(LocalService::isRunning)) {
+                Thread.sleep(500);
+            }
+        }
+        return 0;
+    }
+
+    private ClusterPlan plan() {
+        boolean isNew = ClusterFile.read(dir.path).isEmpty();
+        ClusterPlan plan = LocalCluster.in(dir.path);
+        if (port != null || isNew) {
+            plan.port(port == null ? DEFAULT_PORT : port);
+        }
+        if (nodes != null) {
+            plan.nodes(nodes);
+        }
+        return detach ? plan.detached() : plan;
+    }
+}

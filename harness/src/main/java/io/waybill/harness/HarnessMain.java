@@ -1,0 +1,12 @@
+package io.waybill.harness;
+
+import io.waybill.cli.Main;
+
+/** What {@code ./waybill} runs in a checkout: the product's commands, and those that put it to the test. */
+public final class HarnessMain {
+    private HarnessMain() {}
+
+    public static void main(String[] args) {
+        Main.run(args);
+    }
+}
