@@ -1,0 +1,137 @@
+package io.waybill.server;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import io.waybill.catalog.Settings;
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.util.PropertyUtil;
+
+/** A node's settings: a properties file, overridden by {@code WAYBILL_*} variables. */
+public final class NodeConfig {
+    private static final String VARIABLE = "WAYBILL_";
+    private static final String STORAGE = "storage.";
+    private static final String CLIENT = "client.";
+    private static final Pattern SIZE = Pattern.compile("(?i)(\\d{1,12}) ?([KMG]?)B");
+
+    private final Map<String, String> values;
+
+    /** @throws ConfigException if a key is unknown */
+    public NodeConfig(Map<String, String> values) {
+        this.values = Map.copyOf(Maps.transformValues(values, String::strip));
+        for (String key : values.keySet()) {
+            String nearest = Option.nearest(key).key;
+            if (!isOpenEnded(key) && !nearest.equals(key)) {
+                throw new ConfigException("Unknown setting '%s'. Did you mean '%s'?".formatted(key, nearest));
+            }
+        }
+    }
+
+    public static NodeConfig load(Path file, Map<String, String> environment) {
+        Properties properties = new Properties();
+        try {
+            String text = new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
+            properties.load(new StringReader(text.replaceFirst("^\uFEFF", "")));
+        } catch (IOException | IllegalArgumentException e) {
+            throw new ConfigException("Cannot read the configuration %s: %s".formatted(file, e));
+        }
+        Map<String, String> values = new HashMap<>(Maps.fromProperties(properties));
+        PropertyUtil.propertiesWithPrefix(environment, VARIABLE)
+                .forEach((name, value) -> override(values, name, value));
+        return new NodeConfig(values);
+    }
+
+    /** Other programs set variables with our prefix too, so only one that is nearly a setting counts as a mistake. */
+    private static void override(Map<String, String> values, String name, String value) {
+        String key = name.toLowerCase(Locale.ROOT).replace("__", "-").replace('_', '.');
+        Option nearest = Option.nearest(key);
+        if (isOpenEnded(key)) {
+            values.put(key, value);
+        } else if (nearest.editsFrom(key) == 0) {
+            values.put(nearest.key, value);
+        } else if (nearest.editsFrom(key) <= 2) {
+            throw new ConfigException(
+                    "Unknown variable %s%s. Did you mean the setting '%s'?".formatted(VARIABLE, name, nearest.key));
+        }
+    }
+
+    private static boolean isOpenEnded(String key) {
+        return key.startsWith(STORAGE) || key.startsWith(CLIENT);
+    }
+
+    public String id() {
+        return text(Option.NODE_ID);
+    }
+
+    public Path dataDirectory() {
+        return Path.of(text(Option.DATA_DIR));
+    }
+
+    Settings catalog() {
+        return new Settings(
+                list(Option.WAREHOUSE),
+                flag(Option.CHECK_DATA_FILES),
+                bytes(Option.CACHE_SIZE),
+                count(Option.MAX_CHANGES));
+    }
+
+    /** The FileIO properties of the node itself. */
+    public Map<String, String> storage() {
+        return PropertyUtil.propertiesWithPrefix(values, STORAGE);
+    }
+
+    /** The properties that {@code /v1/config} hands to clients. */
+    Map<String, String> client() {
+        return PropertyUtil.propertiesWithPrefix(values, CLIENT);
+    }
+
+    String text(Option option) {
+        String value = values.getOrDefault(option.key, "");
+        if (!value.isEmpty()) {
+            return value;
+        }
+        if (option.fallback == null) {
+            throw new ConfigException("The setting '%s' is required".formatted(option.key));
+        }
+        return option.fallback;
+    }
+
+    List<String> list(Option option) {
+        return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(text(option));
+    }
+
+    boolean flag(Option option) {
+        return Boolean.parseBoolean(matching(option, Pattern.compile("(?i)true|false"), "true or false")
+                .group());
+    }
+
+    int count(Option option) {
+        return Integer.parseInt(matching(option, Pattern.compile("[1-9]\\d{0,8}"), "a positive number")
+                .group());
+    }
+
+    long bytes(Option option) {
+        Matcher size = matching(option, SIZE, "a size with a unit, such as 512MB");
+        int thousands = List.of("", "K", "M", "G").indexOf(size.group(2).toUpperCase(Locale.ROOT));
+        return Long.parseLong(size.group(1)) << (10 * thousands);
+    }
+
+    private Matcher matching(Option option, Pattern format, String expected) {
+        Matcher matcher = format.matcher(text(option));
+        if (!matcher.matches()) {
+            throw new ConfigException(
+                    "The setting '%s' must be %s, not '%s'".formatted(option.key, expected, text(option)));
+        }
+        return matcher;
+    }
+}

@@ -1,0 +1,59 @@
+package io.waybill.server;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Every key of a node's configuration, with its default. One without a default is required. */
+enum Option {
+    NODE_ID("node.id", null),
+    NODE_ADDRESS("node.address", ""),
+    DATA_DIR("data.dir", null),
+    MEMBERS("members", null),
+    WAREHOUSE("warehouse", null),
+    CHECK_DATA_FILES("check-data-files", "true"),
+    CACHE_SIZE("cache.size", Runtime.getRuntime().maxMemory() / 4 + "B"),
+    MAX_CHANGES("limits.changes", "4096"),
+    MAX_CONNECTIONS("limits.connections", "20000"),
+    MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
+    HTTP_THREADS("http.threads", String.valueOf(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
+
+    final String key;
+    final @Nullable String fallback;
+
+    Option(String key, @Nullable String fallback) {
+        this.key = key;
+        this.fallback = fallback;
+    }
+
+    /** The option that is spelled most like a key. */
+    static Option nearest(String key) {
+        return Arrays.stream(values())
+                .min(comparingInt(option -> option.editsFrom(key)))
+                .orElseThrow();
+    }
+
+    /** The Levenshtein distance, where letter case and the kind of punctuation do not count. */
+    int editsFrom(String spelling) {
+        String mine = plain(key);
+        String theirs = plain(spelling);
+        int[] above = IntStream.rangeClosed(0, theirs.length()).toArray();
+        for (int i = 0; i < mine.length(); i++) {
+            int[] row = new int[above.length];
+            row[0] = i + 1;
+            for (int j = 0; j < theirs.length(); j++) {
+                int replaced = above[j] + (mine.charAt(i) == theirs.charAt(j) ? 0 : 1);
+                row[j + 1] = Math.min(replaced, Math.min(row[j], above[j + 1]) + 1);
+            }
+            above = row;
+        }
+        return above[theirs.length()];
+    }
+
+    private static String plain(String key) {
+        return key.toLowerCase(Locale.ROOT).replaceAll("[-_]", ".");
+    }
+}

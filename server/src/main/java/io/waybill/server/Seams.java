@@ -1,0 +1,19 @@
+package io.waybill.server;
+
+import io.waybill.ledger.Ledger;
+import java.time.InstantSource;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * Where a test's own main class can inject faults. No setting and no request reaches these.
+ *
+ * @param clock the wall clock
+ * @param mayReach whether this node may send to the node with an id, over Raft and HTTP alike
+ */
+public record Seams(
+        InstantSource clock, Predicate<String> mayReach, UnaryOperator<Ledger> ledger, UnaryOperator<FileIO> storage) {
+
+    public static final Seams NONE = new Seams(InstantSource.system(), _ -> true, ledger -> ledger, io -> io);
+}
