@@ -1,0 +1,15 @@
+package io.waybill.ledger.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A place off the node's own disk, such as the blob store, for a few bytes that say how far that disk had got. Both
+ * calls may block, and throw if the place cannot be reached.
+ */
+public interface MarkStore {
+    /** What was last written under a name, or null if certainly nothing was. */
+    byte @Nullable [] read(String name);
+
+    /** Replaces what is under a name, which is a relative path. A reader sees the old bytes or the new. */
+    void write(String name, byte[] mark);
+}

@@ -1,0 +1,106 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** How one node runs its ledger. Set everything before {@link RaftLedger#open}. */
+public final class RaftConfig {
+    /** PEM files for mutual TLS. A peer must show a certificate that the authority signed. */
+    public record Tls(Path certificateChain, Path privateKey, Path authority) {}
+
+    final Member self;
+    final List<Member> founders;
+    final Path directory;
+    final MarkStore marks;
+    Clock clock = Clock.systemUTC();
+    Predicate<String> mayReach = _ -> true;
+    Consumer<String> onHalt = _ -> {};
+    Duration electionTimeout = Duration.ofMillis(450);
+    Duration patience = Duration.ofSeconds(10);
+    Duration stuckAfter = Duration.ofSeconds(60);
+    long checkpointBytes = 512L << 20;
+    boolean diskGuard = true;
+
+    @Nullable
+    Tls tls;
+
+    /**
+     * @param founders the first voters, who must all be up for a new cluster to begin. A node that is not among them
+     *     finds the cluster through them, and waits to be added.
+     */
+    public RaftConfig(Member self, List<Member> founders, Path directory, MarkStore marks) {
+        Roster.ofVoters(founders).requireDistinct();
+        checkArgument(!founders.isEmpty(), "A cluster needs at least one member");
+        checkArgument(
+                founders.stream().allMatch(one -> one.equals(self) || !one.id().equals(self.id())),
+                "Node %s is listed with another address in %s",
+                self,
+                founders);
+        this.self = self;
+        this.founders = List.copyOf(founders);
+        this.directory = directory;
+        this.marks = marks;
+    }
+
+    /** This node's wall clock, which is one witness of the ledger's time. */
+    public RaftConfig clock(Clock value) {
+        clock = value;
+        return this;
+    }
+
+    /** Whether requests and replies may go to the node with an id. */
+    public RaftConfig mayReach(Predicate<String> value) {
+        mayReach = value;
+        return this;
+    }
+
+    /** Told the reason, once, when the ledger has stopped for good. The process should exit. */
+    public RaftConfig onHalt(Consumer<String> value) {
+        onHalt = value;
+        return this;
+    }
+
+    public RaftConfig tls(@Nullable Tls value) {
+        tls = value;
+        return this;
+    }
+
+    /** How long a leader may be silent before it is replaced. */
+    public RaftConfig electionTimeout(Duration value) {
+        checkArgument(value.toMillis() >= 100, "The election timeout must be at least 100 ms, not %s", value);
+        electionTimeout = value;
+        return this;
+    }
+
+    /** How long a proposal or a read waits for a majority. */
+    public RaftConfig patience(Duration value) {
+        patience = value;
+        return this;
+    }
+
+    /** How long the log or the store may stand still, with work waiting, before the node halts. */
+    public RaftConfig stuckAfter(Duration value) {
+        stuckAfter = value;
+        return this;
+    }
+
+    /** How much log goes between checkpoints. The log keeps one to two times as much. */
+    public RaftConfig checkpointBytes(long value) {
+        checkArgument(value > 0, "The log between checkpoints must be more than 0 bytes, not %s", value);
+        checkpointBytes = value;
+        return this;
+    }
+
+    /** Trusts any disk, and so can lose commits. It is here to show that the fault tests notice. */
+    public RaftConfig withoutDiskGuard() {
+        diskGuard = false;
+        return this;
+    }
+}
