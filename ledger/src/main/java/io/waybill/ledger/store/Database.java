@@ -1,0 +1,217 @@
+package io.waybill.ledger.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.ledger.UnavailableException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
+import org.rocksdb.WriteBatch;
+import org.rocksdb.WriteOptions;
+
+/** One open RocksDB directory, with a column family for each space. It must not be used once it is closed. */
+final class Database implements Backend, AutoCloseable {
+    private final Path directory;
+    private final RocksDB db;
+    private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
+    private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+    private final Reader newest = new Reader(new ReadOptions());
+    private volatile boolean scansCancelled;
+
+    private Database(Path directory, RocksDB db, List<ColumnFamilyHandle> handles) {
+        this.directory = directory;
+        this.db = db;
+        var handle = handles.iterator();
+        for (Space space : Space.values()) {
+            families.put(space, handle.next());
+        }
+    }
+
+    static Database open(Path directory, boolean readOnly) {
+        List<ColumnFamilyDescriptor> descriptors =
+                Arrays.stream(Space.values()).map(Database::describe).toList();
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        RocksDB db = Disk.call(
+                directory,
+                () -> readOnly
+                        ? RocksDB.openReadOnly(Tuning.DATABASE, directory.toString(), descriptors, handles)
+                        : RocksDB.open(Tuning.DATABASE, directory.toString(), descriptors, handles));
+        Database database = new Database(directory, db, handles);
+        try {
+            Position.of(database); // refuses another format
+            return database;
+        } catch (RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+        return newest.get(space, key);
+    }
+
+    @Override
+    public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+        newest.scan(space, from, to, visitor);
+    }
+
+    @Override
+    public void write(Batch batch) {
+        try (WriteBatch out = new WriteBatch()) {
+            for (Batch.Gap gap : batch.gaps()) {
+                out.deleteRange(family(gap.space()), gap.from(), gap.to());
+            }
+            for (Space space : Space.values()) {
+                for (var change : batch.changes(space).entrySet()) {
+                    if (change.getValue().isEmpty()) {
+                        out.delete(family(space), change.getKey());
+                    } else {
+                        out.put(
+                                family(space),
+                                change.getKey(),
+                                change.getValue().get());
+                    }
+                }
+            }
+            db.write(unlogged, out);
+        } catch (RocksDBException e) {
+            throw Disk.failure(directory, e);
+        }
+    }
+
+    @Override
+    public <T> T frozen(Function<View, T> reader) {
+        Snapshot snapshot = db.getSnapshot();
+        try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
+            return reader.apply(new Reader(options));
+        } finally {
+            db.releaseSnapshot(snapshot);
+        }
+    }
+
+    @Override
+    public Position durablePosition() {
+        try (ReadOptions flushed = new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER)) {
+            return Position.of(new Reader(flushed));
+        }
+    }
+
+    @Override
+    public void discard(Space space, byte[] before) {
+        run(() -> db.deleteFilesInRanges(family(space), List.of(START, before), false));
+    }
+
+    void flush() {
+        try (FlushOptions waiting = new FlushOptions().setWaitForFlush(true)) {
+            run(() -> db.flush(waiting, List.copyOf(families.values())));
+        }
+    }
+
+    void checkpoint(Path target) {
+        try (Checkpoint checkpoint = Checkpoint.create(db)) {
+            run(() -> checkpoint.createCheckpoint(target.toString()));
+        }
+    }
+
+    /** Hard-links sorted files in. */
+    void ingest(Space space, List<Path> files) {
+        try (IngestExternalFileOptions linking = new IngestExternalFileOptions().setMoveFiles(true)) {
+            run(() -> db.ingestExternalFile(
+                    family(space), files.stream().map(Path::toString).toList(), linking));
+        }
+    }
+
+    void verifyChecksums() {
+        run(db::verifyChecksum);
+    }
+
+    /** The sum of one of RocksDB's numeric properties over some spaces. */
+    long property(String name, Space... spaces) {
+        return Arrays.stream(spaces)
+                .mapToLong(space -> Disk.call(directory, () -> db.getLongProperty(family(space), "rocksdb." + name)))
+                .sum();
+    }
+
+    /** Makes scans fail from now on, so that closing does not have to wait for a long one. */
+    void cancelScans() {
+        scansCancelled = true;
+    }
+
+    /** Closes, after RocksDB has flushed what it held in memory. */
+    @Override
+    public void close() {
+        db.close();
+        unlogged.close();
+        newest.options.close();
+    }
+
+    private ColumnFamilyHandle family(Space space) {
+        return Objects.requireNonNull(families.get(space));
+    }
+
+    private static ColumnFamilyDescriptor describe(Space space) {
+        String name = space == Space.POSITION ? "default" : space.name().toLowerCase(Locale.ROOT);
+        return new ColumnFamilyDescriptor(name.getBytes(UTF_8), Tuning.of(space));
+    }
+
+    private void run(Disk.Step step) {
+        Disk.run(directory, step);
+    }
+
+    private final class Reader implements View {
+        private final ReadOptions options;
+
+        Reader(ReadOptions options) {
+            this.options = options;
+        }
+
+        @Override
+        public byte @Nullable [] get(Space space, byte[] key) {
+            try {
+                return db.get(family(space), options, key);
+            } catch (RocksDBException e) {
+                throw Disk.failure(directory, e);
+            }
+        }
+
+        @Override
+        public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+            if (to != null && Arrays.compareUnsigned(from, to) >= 0) {
+                return;
+            }
+            // A scan to the end of a space reads everything once, and would only flush the cache.
+            try (Slice end = to == null ? null : new Slice(to);
+                    ReadOptions bounded = new ReadOptions(options).setFillCache(end != null);
+                    RocksIterator rows =
+                            db.newIterator(family(space), end == null ? bounded : bounded.setIterateUpperBound(end))) {
+                for (rows.seek(from); rows.isValid() && visitor.test(rows.key(), rows.value()); rows.next()) {
+                    if (scansCancelled) {
+                        throw new UnavailableException("This node's copy of the ledger is being replaced or closed");
+                    }
+                }
+                run(rows::status);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package io.waybill.ledger.store;
+
+import io.waybill.ledger.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link Database} that can be replaced or closed while other threads use it.
+ *
+ * <p>A replacement is built in {@code staging} and renamed to {@code next} once it is whole. From then on it wins over
+ * {@code current}, even across a crash.
+ */
+final class DiskBackend implements Backend {
+    private final Path directory;
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private volatile @Nullable Database database;
+
+    DiskBackend(Path directory) {
+        this.directory = directory;
+        Disk.run(directory, this::open);
+    }
+
+    /** Replaces the content with a checkpoint's, once that has been seen to open and has been adjusted. */
+    void replace(Path checkpoint, boolean link, Consumer<Database> adjustment) {
+        Path staging = directory.resolve("staging");
+        Disk.run(checkpoint, () -> {
+            Database.open(checkpoint, true).close(); // unlike the next open, this one cannot create an empty database
+            Disk.copy(checkpoint, staging, link);
+            try (Database staged = Database.open(staging, false)) {
+                adjustment.accept(staged);
+            }
+            Disk.rename(staging, directory.resolve("next"));
+        });
+        closeThen(this::open);
+    }
+
+    void close() {
+        closeThen(() -> {});
+    }
+
+    <T extends @Nullable Object> T with(Function<Database, T> work) {
+        lock.readLock().lock();
+        try {
+            Database open = database;
+            if (open == null) {
+                throw new UnavailableException("This node's copy of the ledger is closed");
+            }
+            return work.apply(open);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    void use(Consumer<Database> work) {
+        with(open -> {
+            work.accept(open);
+            return open;
+        });
+    }
+
+    @Override
+    public byte @Nullable [] get(Space space, byte[] key) {
+        return with(open -> open.get(space, key));
+    }
+
+    @Override
+    public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+        use(open -> open.scan(space, from, to, visitor));
+    }
+
+    @Override
+    public void write(Batch batch) {
+        use(open -> open.write(batch));
+    }
+
+    @Override
+    public <T> T frozen(Function<View, T> reader) {
+        return with(open -> open.frozen(reader));
+    }
+
+    @Override
+    public Position durablePosition() {
+        return with(Database::durablePosition);
+    }
+
+    @Override
+    public void discard(Space space, byte[] before) {
+        use(open -> open.discard(space, before));
+    }
+
+    private void open() throws IOException {
+        Path current = directory.resolve("current");
+        Path next = directory.resolve("next");
+        Files.createDirectories(directory);
+        if (Files.exists(next)) {
+            Disk.delete(current);
+            Disk.rename(next, current);
+        }
+        database = Database.open(current, false);
+        Disk.delete(directory.resolve("staging"));
+    }
+
+    private void closeThen(Disk.Step step) {
+        Database old = database;
+        if (old == null) {
+            return;
+        }
+        old.cancelScans();
+        lock.writeLock().lock();
+        try {
+            database = null;
+            old.close();
+            Disk.run(directory, step);
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package io.waybill.ledger.store;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A command at its place in the log. Commands that share an index must be applied in one call.
+ *
+ * @param command from {@link Commands#encode}, or empty to move only the time
+ */
+public record Entry(long index, long timeMillis, ByteBuffer command) {}

@@ -1,0 +1,177 @@
+package io.waybill.ledger.store;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Command.Claim;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyRecord;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's copy of the ledger. Its verdicts and content depend on the log alone: it has no clock and no chance. One
+ * thread applies entries, and any thread may read.
+ */
+public sealed class Replica permits Store {
+    private static final long SWEEP_INTERVAL = Duration.ofMinutes(1).toMillis();
+
+    private final Backend backend;
+    private final AtomicInteger digestsRunning = new AtomicInteger();
+    private volatile Position position;
+    private volatile long timeMillis;
+    private long sweptAtMillis;
+
+    Replica(Backend backend) {
+        this.backend = backend;
+        this.position = Position.of(backend);
+        this.timeMillis = position.timeMillis();
+    }
+
+    /** A replica on the heap, for tests and simulations. */
+    public static Replica inMemory() {
+        return new Replica(new MemoryBackend());
+    }
+
+    /**
+     * Decides the commands in order, and stores all that they change in one atomic write.
+     *
+     * @return a verdict for each entry, or null for one that this replica had applied before the call
+     */
+    public synchronized List<@Nullable Verdict> apply(List<Entry> entries) {
+        List<@Nullable Verdict> verdicts = new ArrayList<>(entries.size());
+        Batch batch = new Batch(backend);
+        Position at = position;
+        for (Entry entry : entries) {
+            if (entry.index() <= position.index()) {
+                verdicts.add(null);
+                continue;
+            }
+            at = at.after(entry);
+            boolean tick = !entry.command().hasRemaining();
+            verdicts.add(tick ? new Verdict.Applied() : decide(Commands.decode(entry.command()), batch, at));
+        }
+        at.writeTo(batch);
+        advanceTime(at.timeMillis());
+        backend.write(batch);
+        position = at;
+        sweep();
+        return verdicts;
+    }
+
+    /** The index of the last entry that the rows include, or 0. */
+    public long appliedIndex() {
+        return position.index();
+    }
+
+    /** The latest time that any entry carried, or 0. */
+    public long timeMillis() {
+        return timeMillis;
+    }
+
+    /** See {@link io.waybill.ledger.Ledger#rows}. */
+    public Rows rows() {
+        return new RowsOf(backend, this::timeMillis);
+    }
+
+    /** See {@link io.waybill.ledger.Ledger#read}. */
+    public <T> T read(Function<Rows, T> reader) {
+        return backend.frozen(
+                view -> reader.apply(new RowsOf(view, () -> Position.of(view).timeMillis())));
+    }
+
+    /** See {@link io.waybill.ledger.Ledger#record}. */
+    public @Nullable KeyRecord record(UUID key) {
+        return KeyRecords.find(backend, key, timeMillis);
+    }
+
+    /** Hashes the content as it is at this call, on a thread of its own, while later entries are applied. */
+    public synchronized CompletableFuture<Digest> digest() {
+        CompletableFuture<Boolean> frozen = new CompletableFuture<>();
+        digestsRunning.incrementAndGet();
+        CompletableFuture<Digest> digest = CompletableFuture.supplyAsync(
+                        () -> backend.frozen(view -> {
+                            frozen.complete(true);
+                            return Digest.of(view);
+                        }),
+                        Thread.ofPlatform().daemon().name("ledger-digest")::start)
+                .whenComplete((_, _) -> digestsRunning.decrementAndGet());
+        CompletableFuture.anyOf(frozen, digest).join();
+        return digest;
+    }
+
+    /** Comes before new content is visible, because the time tells readers where to look for notes and records. */
+    final void advanceTime(long millis) {
+        timeMillis = millis;
+    }
+
+    /** Takes up a backend whose content was replaced. */
+    final synchronized void reload() {
+        position = Position.of(backend);
+    }
+
+    private static Verdict decide(Command command, Batch batch, Position at) {
+        Claim claim = command.claim();
+        Verdict byKey = claim == null ? null : KeyRecords.judge(batch, claim.key(), at);
+        if (byKey != null) {
+            return byKey;
+        }
+        Rows rows = new RowsOf(batch, at::timeMillis);
+        for (Condition condition : command.conditions()) {
+            if (!condition.holds(rows)) {
+                return new Verdict.Stale();
+            }
+        }
+        for (Edit edit : command.edits()) {
+            switch (edit) {
+                case Edit.Put(byte[] key, byte[] value) -> batch.put(Space.ROWS, key, value);
+                case Edit.Delete(byte[] key) -> batch.delete(Space.ROWS, key);
+                case Edit.DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(Space.ROWS, from, to);
+                case Edit.Note(byte[] key, byte[] value) -> Notes.add(batch, key, value, at.timeMillis());
+            }
+        }
+        if (claim != null) {
+            KeyRecords.add(batch, claim, at.timeMillis());
+        }
+        return new Verdict.Applied();
+    }
+
+    /**
+     * Erases what has expired. After a crash the log is replayed from the durable position and must meet the same
+     * records, so that position's time is the one that counts. Erasing ignores frozen views, so it waits for digests.
+     */
+    private void sweep() {
+        if (timeMillis - sweptAtMillis >= SWEEP_INTERVAL && digestsRunning.get() == 0) {
+            sweptAtMillis = timeMillis;
+            long durableTime = backend.durablePosition().timeMillis();
+            KeyRecords.discardExpired(backend, durableTime);
+            Notes.discardExpired(backend, durableTime);
+        }
+    }
+
+    private record RowsOf(View view, LongSupplier time) implements Rows {
+        @Override
+        public byte @Nullable [] get(byte[] key) {
+            return view.get(Space.ROWS, key);
+        }
+
+        @Override
+        public void scan(byte[] from, byte[] to, BiPredicate<byte[], byte[]> visitor) {
+            view.scan(Space.ROWS, from, to, visitor);
+        }
+
+        @Override
+        public byte @Nullable [] note(byte[] key) {
+            return Notes.find(view, key, time.getAsLong());
+        }
+    }
+}

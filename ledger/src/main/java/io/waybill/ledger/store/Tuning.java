@@ -1,0 +1,71 @@
+package io.waybill.ledger.store;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.IndexType;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksDB;
+
+/** RocksDB's settings. They and the caches are native objects that live as long as the process. */
+final class Tuning {
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private static final long MIB = 1 << 20;
+
+    /** The Raft log stands in for RocksDB's own, so all spaces must be flushed at one and the same position. */
+    static final DBOptions DATABASE = new DBOptions()
+            .setCreateIfMissing(true)
+            .setCreateMissingColumnFamilies(true)
+            .setAtomicFlush(true)
+            .setMaxBackgroundJobs(4)
+            .setBytesPerSync(MIB)
+            .setAvoidUnnecessaryBlockingIO(true)
+            .setMaxLogFileSize(16 * MIB)
+            .setKeepLogFileNum(4);
+
+    private static final ColumnFamilyOptions ROWS =
+            family(filtered(new LRUCache(256 * MIB))).setMemtableMaxRangeDeletions(2000);
+
+    private static final ColumnFamilyOptions NOTES = family(filtered(new LRUCache(512 * MIB)));
+
+    /** Keys sort by time, so file ranges rule out nearly every file and no Bloom filter is needed. */
+    private static final ColumnFamilyOptions KEYS = family(new BlockBasedTableConfig()
+                    .setBlockCache(new LRUCache(64 * MIB))
+                    .setBlockSize(8 << 10)
+                    .setBlockRestartInterval(64))
+            .setCompressionType(CompressionType.ZSTD_COMPRESSION);
+
+    private Tuning() {}
+
+    static ColumnFamilyOptions of(Space space) {
+        return switch (space) {
+            case POSITION, ROWS -> ROWS;
+            case KEYS, LATE_KEYS -> KEYS;
+            case NOTES -> NOTES;
+        };
+    }
+
+    private static ColumnFamilyOptions family(BlockBasedTableConfig table) {
+        return new ColumnFamilyOptions()
+                .setTableFormatConfig(table)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setMaxWriteBufferNumber(4)
+                .setMemtablePrefixBloomSizeRatio(0.02)
+                .setMemtableWholeKeyFiltering(true);
+    }
+
+    /** Filters and indexes in small pieces inside the cache, so that memory is bounded however much is stored. */
+    private static BlockBasedTableConfig filtered(Cache cache) {
+        return new BlockBasedTableConfig()
+                .setBlockCache(cache)
+                .setFilterPolicy(new BloomFilter(10))
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true);
+    }
+}
