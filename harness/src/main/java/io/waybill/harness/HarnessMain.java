@@ -1,12 +1,13 @@
 package io.waybill.harness;
 
 import io.waybill.cli.Main;
+import io.waybill.harness.demo.DemoCommand;
 
 /** What {@code ./waybill} runs in a checkout: the product's commands, and those that put it to the test. */
 public final class HarnessMain {
     private HarnessMain() {}
 
     public static void main(String[] args) {
-        Main.run(args);
+        Main.run(args, DemoCommand.class);
     }
 }

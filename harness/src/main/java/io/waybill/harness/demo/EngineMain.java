@@ -1,0 +1,39 @@
+package io.waybill.harness.demo;
+
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.rest.RESTCatalog;
+
+/** An engine's process: {@code ENGINE URI DIRECTORY}. It commits until a file named "stop" appears there. */
+final class EngineMain {
+    static final String STOP_FILE = "stop";
+
+    private EngineMain() {}
+
+    public static void main(String[] args) throws Exception {
+        Engine engine = Engine.valueOf(args[0]);
+        URI uri = URI.create(args[1]);
+        Path dir = Path.of(args[2]);
+        var writers = new ExecutorCompletionService<Boolean>(Executors.newVirtualThreadPerTaskExecutor());
+        for (int number = 1; number <= engine.writers(); number++) {
+            String name = engine.label() + number;
+            writers.submit(() -> {
+                try (RESTCatalog catalog = Freight.connect(uri)) {
+                    Writer writer = new Writer(name, catalog);
+                    while (!Files.exists(dir.resolve(STOP_FILE))) {
+                        writer.commitLike(engine, uri).appendTo(engine.journal(dir));
+                        Thread.sleep(engine.pause());
+                    }
+                }
+                return true;
+            });
+        }
+        for (int i = 0; i < engine.writers(); i++) {
+            writers.take().get();
+        }
+        System.exit(0);
+    }
+}

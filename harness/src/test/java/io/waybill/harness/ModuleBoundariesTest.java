@@ -1,0 +1,63 @@
+package io.waybill.harness;
+
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** What each module may know of the others. Maven alone would allow whatever arrives transitively. */
+class ModuleBoundariesTest {
+    private static final JavaClasses PRODUCT = new ClassFileImporter()
+            .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("-tests.jar"))
+            .importPackages("io.waybill");
+
+    private static final DescribedPredicate<JavaClass> HTTP =
+            resideInAnyPackage("io.vertx..", "io.netty.handler.codec.http..", "java.net.http..", "org.apache.hc..");
+    private static final DescribedPredicate<JavaClass> RAFT = resideInAPackage("com.alipay..");
+    private static final DescribedPredicate<JavaClass> ROCKSDB = resideInAPackage("org.rocksdb..");
+
+    @Test
+    void theLedgerKnowsNeitherIcebergNorHttp() {
+        forbid(resideInAPackage("org.apache.iceberg..").or(HTTP), "io.waybill.ledger..");
+    }
+
+    @Test
+    void onlyTheLedgersRaftPackageKnowsRaft() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.waybill.ledger.raft..")
+                .should()
+                .dependOnClassesThat(RAFT)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void tablesAndTheCatalogSeeOnlyTheLedgersInterface() {
+        var internals = resideInAPackage("io.waybill.ledger.*..");
+        forbid(internals.or(ROCKSDB).or(HTTP), "io.waybill.tables..", "io.waybill.catalog..");
+    }
+
+    @Test
+    void clientsCarryNothingOfTheServer() {
+        var server = resideInAPackage("io.waybill..")
+                .and(not(resideInAnyPackage("io.waybill.client..", "io.waybill.protocol..")));
+        forbid(server.or(ROCKSDB).or(resideInAPackage("io.vertx..")), "io.waybill.client..", "io.waybill.protocol..");
+    }
+
+    private static void forbid(DescribedPredicate<JavaClass> forbidden, String... packages) {
+        noClasses()
+                .that()
+                .resideInAnyPackage(packages)
+                .should()
+                .dependOnClassesThat(forbidden)
+                .check(PRODUCT);
+    }
+}
