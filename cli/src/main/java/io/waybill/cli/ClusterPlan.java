@@ -159,6 +159,10 @@ public final class ClusterPlan {
         return voters > 0 ? voters : nodes == 5 ? 5 : Math.min(nodes, 3);
     }
 
+    String member(int number) {
+        return "n" + number + "=" + address(number);
+    }
+
     String warehouse() {
         return config.getOrDefault("warehouse", "");
     }
@@ -181,9 +185,10 @@ public final class ClusterPlan {
         properties.put("data.dir", data.toString());
         properties.put(
                 "members",
-                IntStream.rangeClosed(1, voterCount())
-                        .mapToObj(voter -> "n" + voter + "=" + address(voter))
-                        .collect(joining(",")));
+                IntStream.rangeClosed(1, voterCount()).mapToObj(this::member).collect(joining(",")));
+        if (number > voterCount()) {
+            properties.put("node.address", address(number));
+        }
         storageProperties().forEach((key, value) -> {
             properties.put("storage." + key, value);
             properties.put("client." + key, value);

@@ -42,16 +42,26 @@ public final class LocalCluster implements AutoCloseable {
         services().forEach(LocalService::requirePorts);
         services().forEach(LocalService::start);
         save();
-        services().forEach(LocalService::awaitReady);
+        blob.awaitReady();
+        nodes.subList(0, plan.voterCount()).forEach(LocalService::awaitReady);
+        nodes.subList(plan.voterCount(), nodes.size()).forEach(this::admit);
         return this;
     }
 
     /** Starts one more node, which does not vote, and waits until it is ready. */
-    public synchronized LocalService addNode() {
+    public LocalService addNode() {
+        LocalService node = startOutsider();
+        admit(node);
+        return node;
+    }
+
+    /** Starts one more node, which waits for someone to make it a member. */
+    public synchronized LocalService startOutsider() {
         LocalService node = plan.node(nodes.size() + 1);
         nodes.add(node);
-        start(node);
-        return node.awaitReady();
+        node.start();
+        save();
+        return node;
     }
 
     /** Every node, running or not, from n1 on. */
@@ -95,6 +105,11 @@ public final class LocalCluster implements AutoCloseable {
         return plan.dir();
     }
 
+    /** A node as {@code waybill member add} takes it: {@code id=host:httpPort:raftPort}. */
+    public String member(LocalService node) {
+        return plan.member(nodes.indexOf(node) + 1);
+    }
+
     public Ports ports() {
         return plan.ports();
     }
@@ -117,9 +132,13 @@ public final class LocalCluster implements AutoCloseable {
         LocalService.delete(dir());
     }
 
-    private void start(LocalService node) {
-        node.start();
-        save();
+    /** A node that is not among the founders waits until it is made a member. */
+    private void admit(LocalService node) {
+        NodeClient leader = new NodeClient(List.of(leader().uri()), Duration.ofMinutes(3));
+        if (!leader.get("/v1/nodes").findValuesAsText("id").contains(node.id())) {
+            leader.post("/v1/admin/members", Map.of("member", member(node)));
+        }
+        node.awaitReady();
     }
 
     private void save() {
@@ -138,10 +157,9 @@ public final class LocalCluster implements AutoCloseable {
 
     private Optional<LocalService> findLeader() {
         return nodes.stream()
-                .filter(node -> Api.get(node.uri().resolve("/v1/nodes"))
-                        .path("leader")
-                        .asText()
-                        .equals(node.id()))
+                .filter(node -> node.ask("/v1/nodes")
+                        .filter(view -> view.path("leader").asText().equals(node.id()))
+                        .isPresent())
                 .findAny();
     }
 }

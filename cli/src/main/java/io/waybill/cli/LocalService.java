@@ -1,5 +1,6 @@
 package io.waybill.cli;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /** One process of a {@link LocalCluster}: a node, or the blob service. */
 public final class LocalService {
@@ -56,7 +58,16 @@ public final class LocalService {
     }
 
     public boolean isReady() {
-        return Api.answersOk(uri().resolve(readyPath));
+        return ask(readyPath).isPresent();
+    }
+
+    /** Its answer to a GET, if it gives a good one promptly. */
+    Optional<JsonNode> ask(String path) {
+        try {
+            return Optional.of(new NodeClient(List.of(uri()), Duration.ofSeconds(1)).get(path));
+        } catch (Failure e) {
+            return Optional.empty();
+        }
     }
 
     public LocalService awaitReady() {

@@ -1,9 +1,11 @@
 package io.waybill.cli;
 
+import io.waybill.server.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code waybill} command. */
@@ -14,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
-        subcommands = {UpCommand.class, DownCommand.class})
+        subcommands = {ServeCommand.class, UpCommand.class, DownCommand.class})
 public final class Main {
     private Main() {}
 
@@ -32,14 +34,16 @@ public final class Main {
         for (Class<?> command : more) {
             waybill.addSubcommand(command);
         }
-        return waybill.setExpandAtFiles(false).setExecutionExceptionHandler((e, command, _) -> {
-            switch (e) {
-                case Failure _ -> command.getErr().println("waybill: " + e.getMessage());
-                case IOException _, UncheckedIOException _ -> command.getErr().println("waybill: " + e);
-                default -> e.printStackTrace(command.getErr());
-            }
-            return 1;
-        });
+        return waybill.setExpandAtFiles(false).setExecutionExceptionHandler((e, command, _) -> report(e, command));
+    }
+
+    private static int report(Exception e, CommandLine command) {
+        switch (e) {
+            case Failure _, ConfigException _ -> command.getErr().println("waybill: " + e.getMessage());
+            case IOException _, UncheckedIOException _ -> command.getErr().println("waybill: " + e);
+            default -> e.printStackTrace(command.getErr());
+        }
+        return e instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
     }
 
     static final class Version implements CommandLine.IVersionProvider {

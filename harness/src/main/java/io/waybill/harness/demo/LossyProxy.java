@@ -6,6 +6,7 @@ import io.waybill.cli.Ports;
 import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -39,7 +40,8 @@ final class LossyProxy implements AutoCloseable {
     LossyProxy(int port, List<URI> nodes) throws IOException {
         this.nodes = nodes;
         System.setProperty("sun.net.httpserver.nodelay", "true");
-        server = HttpServer.create(new InetSocketAddress(Ports.HOST, port), 128, "/", this::relay);
+        server = HttpServer.create(
+                new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), port), 128, "/", this::relay);
         server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
         server.start();
     }

@@ -1,0 +1,24 @@
+package io.waybill.cli;
+
+import io.waybill.server.Node;
+import io.waybill.server.NodeConfig;
+import io.waybill.server.Seams;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "serve", description = "Run one node until it is told to stop.")
+final class ServeCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's settings.")
+    private Path config = Path.of("");
+
+    @Override
+    public Integer call() throws InterruptedException {
+        Node node = Node.start(NodeConfig.load(config, System.getenv()), Seams.NONE);
+        Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+        new CountDownLatch(1).await();
+        return 0;
+    }
+}
