@@ -1,0 +1,146 @@
+package io.waybill.blob;
+
+import com.google.common.util.concurrent.AtomicLongMap;
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.json.JsonObject;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives each request, puts it through the current {@link Conditions}, and sends the reply. */
+final class FrontDoor implements Handler<HttpServerRequest> {
+    private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
+    private static final int MAX_BODY_BYTES = 128 << 20;
+
+    private final Vertx vertx;
+    private final S3Api api;
+    private final AtomicLongMap<String> requests = AtomicLongMap.create();
+    private volatile Conditions conditions = Conditions.HEALTHY;
+
+    FrontDoor(Vertx vertx, S3Api api) {
+        this.vertx = vertx;
+        this.api = api;
+    }
+
+    void setConditions(Conditions conditions) {
+        this.conditions = conditions;
+    }
+
+    long requests(String method) {
+        return requests.get(method);
+    }
+
+    @Override
+    public void handle(HttpServerRequest http) {
+        Buffer body = Buffer.buffer();
+        http.exceptionHandler(e -> LOG.debug("A client left in mid-request", e));
+        http.endHandler(_ -> received(http, body.getBytes()));
+        http.handler(piece -> {
+            if (body.appendBuffer(piece).length() > MAX_BODY_BYTES) {
+                refuseAsTooLarge(http);
+            }
+        });
+        String length = http.getHeader("content-length");
+        if (length != null && Long.parseLong(length) > MAX_BODY_BYTES) {
+            refuseAsTooLarge(http);
+        } else if (http.headers().contains("expect", "100-continue", true)) {
+            http.response().writeContinue();
+        }
+    }
+
+    private static void refuseAsTooLarge(HttpServerRequest http) {
+        http.handler(null).endHandler(null);
+        send(http, S3Error.tooLarge(MAX_BODY_BYTES).toReply());
+    }
+
+    private void received(HttpServerRequest http, byte[] body) {
+        if (http.headers().contains("origin")) {
+            send(http, new S3Error(403, "AccessDenied", "This service does not obey web pages").toReply());
+        } else if (http.path().equals("/_control")) {
+            send(http, control(http));
+        } else {
+            requests.incrementAndGet(http.method().name());
+            long delayMs = conditions.drawDelayMs(ThreadLocalRandom.current());
+            if (delayMs == 0) {
+                answer(http, body);
+            } else {
+                vertx.setTimer(delayMs, _ -> answer(http, body));
+            }
+        }
+    }
+
+    private void answer(HttpServerRequest http, byte[] body) {
+        Context loop = vertx.getOrCreateContext();
+        CompletionStage<Reply> served = serve(http, body).exceptionally(FrontDoor::explain);
+        Future.fromCompletionStage(served, loop).onSuccess(reply -> {
+            if (happens(conditions.lostReplyRate())) {
+                http.connection().close();
+            } else {
+                send(http, reply);
+            }
+        });
+    }
+
+    private CompletionStage<Reply> serve(HttpServerRequest http, byte[] body) {
+        try {
+            if (happens(conditions.failureRate())) {
+                throw new S3Error(503, "SlowDown", "This failure was asked for at /_control");
+            }
+            return api.serve(S3Request.of(http, body));
+        } catch (IOException | RuntimeException e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    private Reply control(HttpServerRequest http) {
+        try {
+            if (http.method().equals(HttpMethod.PUT)) {
+                conditions = Conditions.parse(http.params());
+            }
+        } catch (IllegalArgumentException e) {
+            return explain(e);
+        }
+        Conditions now = conditions;
+        JsonObject status = new JsonObject()
+                .put("median-ms", now.medianMs())
+                .put("p99-ms", now.p99Ms())
+                .put("failure-rate", now.failureRate())
+                .put("lost-reply-rate", now.lostReplyRate())
+                .put("requests", requests.asMap());
+        return response ->
+                response.putHeader("content-type", "application/json").end(status.encode() + "\n");
+    }
+
+    private static void send(HttpServerRequest http, Reply reply) {
+        reply.sendTo(http.response()).onFailure(_ -> http.connection().close());
+    }
+
+    private static Reply explain(Throwable failure) {
+        return switch (failure) {
+            case CompletionException wrapper when wrapper.getCause() != null -> explain(wrapper.getCause());
+            case S3Error error -> error.toReply();
+            case IllegalArgumentException e ->
+                S3Error.invalid(String.valueOf(e.getMessage())).toReply();
+            case RejectedExecutionException e -> new S3Error(503, "SlowDown", String.valueOf(e.getMessage())).toReply();
+            default -> {
+                LOG.warn("A request failed", failure);
+                yield new S3Error(500, "InternalError", failure.toString()).toReply();
+            }
+        };
+    }
+
+    private static boolean happens(double probability) {
+        return ThreadLocalRandom.current().nextDouble() < probability;
+    }
+}
