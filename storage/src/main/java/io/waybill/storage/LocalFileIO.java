@@ -1,0 +1,117 @@
+package io.waybill.storage;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.SYNC;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.apache.iceberg.io.FileInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Files in a directory that every node and engine can reach. A closed file survives a loss of power. */
+public final class LocalFileIO extends WholeFileIO {
+    private static final long serialVersionUID = 1;
+    private static final Pattern SCHEME = Pattern.compile("^file:(//(?=/))?");
+
+    static boolean handles(String location) {
+        String path = SCHEME.matcher(location).replaceFirst("");
+        return path.startsWith("/") && !path.startsWith("//");
+    }
+
+    @Override
+    protected byte @Nullable [] read(String location) throws IOException {
+        OptionalLong size = sizeOf(location);
+        if (size.isEmpty()) {
+            return null;
+        }
+        checkSize(location, size.getAsLong());
+        try {
+            return Files.readAllBytes(pathOf(location));
+        } catch (NoSuchFileException e) {
+            return null;
+        }
+    }
+
+    @Override
+    protected OptionalLong sizeOf(String location) throws IOException {
+        try {
+            BasicFileAttributes file = Files.readAttributes(pathOf(location), BasicFileAttributes.class);
+            return file.isRegularFile() ? OptionalLong.of(file.size()) : OptionalLong.empty();
+        } catch (NoSuchFileException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    @Override
+    protected void write(String location, byte[] bytes) throws IOException {
+        Path file = pathOf(location);
+        Path directory = Files.createDirectories(Objects.requireNonNull(file.getParent(), location));
+        Path draft = directory.resolve("." + UUID.randomUUID() + ".tmp");
+        try {
+            Files.write(draft, bytes, CREATE_NEW, SYNC);
+            Files.move(draft, file, ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+        // Any ancestor may have just been made, by another writer too. Syncing a clean one costs little.
+        for (Path made = directory; made != null && Files.isWritable(made); made = made.getParent()) {
+            try (FileChannel listing = FileChannel.open(made)) {
+                listing.force(true);
+            }
+        }
+    }
+
+    @Override
+    protected void delete(String location) throws IOException {
+        Files.deleteIfExists(pathOf(location));
+    }
+
+    /** The prefix is a directory, as in Iceberg's HadoopFileIO. Links are not followed. */
+    @Override
+    public Iterable<FileInfo> listPrefix(String prefix) {
+        Path root = pathOf(prefix);
+        String base = prefix.endsWith("/") ? prefix : prefix + "/";
+        List<FileInfo> found = new ArrayList<>();
+        try {
+            Files.walkFileTree(root, new SimpleFileVisitor<>() {
+                @Override
+                public FileVisitResult visitFile(Path file, BasicFileAttributes about) {
+                    String location = file.equals(root) ? prefix : base + root.relativize(file);
+                    found.add(new FileInfo(
+                            location, about.size(), about.lastModifiedTime().toMillis()));
+                    return FileVisitResult.CONTINUE;
+                }
+
+                @Override
+                public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                    return failure instanceof NoSuchFileException
+                            ? FileVisitResult.CONTINUE
+                            : super.visitFileFailed(file, failure);
+                }
+            });
+        } catch (IOException e) {
+            throw failure("list", prefix, e);
+        }
+        return found;
+    }
+
+    private static Path pathOf(String location) {
+        if (!handles(location)) {
+            throw new IllegalArgumentException(location + " is not an absolute path on this machine");
+        }
+        return Path.of(SCHEME.matcher(location).replaceFirst(""));
+    }
+}

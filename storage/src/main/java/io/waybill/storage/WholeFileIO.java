@@ -1,0 +1,258 @@
+package io.waybill.storage;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.BulkDeletionFailureException;
+import org.apache.iceberg.io.ByteBufferInputStream;
+import org.apache.iceberg.io.DelegateFileIO;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A FileIO for metadata, which is small and always wanted whole: opening a stream is one read, and closing one is one
+ * atomic, durable write. Only a file that is certainly absent gives {@link NotFoundException}; when storage fails, the
+ * exception is {@link UncheckedIOException}.
+ */
+public abstract class WholeFileIO implements DelegateFileIO {
+    private static final long serialVersionUID = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(WholeFileIO.class);
+    protected static final int MAX_FILE_BYTES = 256 << 20;
+    private static final int DELETES_AT_ONCE = 32;
+
+    private Map<String, String> properties = Map.of();
+
+    /** Null if there is no such file. */
+    protected abstract byte @Nullable [] read(String location) throws IOException;
+
+    /** Empty if there is no such file. */
+    protected abstract OptionalLong sizeOf(String location) throws IOException;
+
+    protected abstract void write(String location, byte[] bytes) throws IOException;
+
+    /** Succeeds if there is no such file. */
+    protected abstract void delete(String location) throws IOException;
+
+    protected static void checkSize(String location, long bytes) {
+        if (bytes > MAX_FILE_BYTES) {
+            throw new IllegalArgumentException(
+                    "%s is over the limit of %d MiB".formatted(location, MAX_FILE_BYTES >> 20));
+        }
+    }
+
+    @Override
+    public void initialize(Map<String, String> properties) {
+        this.properties = Map.copyOf(properties);
+    }
+
+    @Override
+    public Map<String, String> properties() {
+        return properties;
+    }
+
+    @Override
+    public InputFile newInputFile(String location) {
+        return new Input(location, OptionalLong.empty());
+    }
+
+    @Override
+    public InputFile newInputFile(String location, long length) {
+        return new Input(location, length > 0 ? OptionalLong.of(length) : OptionalLong.empty());
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+        return new Output(location);
+    }
+
+    @Override
+    public void deleteFile(String location) {
+        try {
+            delete(location);
+        } catch (IOException e) {
+            throw failure("delete", location, e);
+        }
+    }
+
+    @Override
+    public void deleteFiles(Iterable<String> locations) {
+        long failures = Streams.stream(locations)
+                .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::tryDelete))
+                .filter(deleted -> !deleted)
+                .count();
+        if (failures > 0) {
+            throw new BulkDeletionFailureException(Math.toIntExact(failures));
+        }
+    }
+
+    @Override
+    public void deletePrefix(String prefix) {
+        deleteFiles(Iterables.transform(listPrefix(prefix), FileInfo::location));
+    }
+
+    protected static UncheckedIOException failure(String verb, String location, IOException cause) {
+        return new UncheckedIOException("Cannot %s %s: %s".formatted(verb, location, cause.getMessage()), cause);
+    }
+
+    private boolean tryDelete(String location) {
+        try {
+            deleteFile(location);
+            return true;
+        } catch (UncheckedIOException e) {
+            LOG.warn(e.getMessage());
+            return false;
+        }
+    }
+
+    private final class Input implements InputFile {
+        private final String location;
+        private OptionalLong length;
+
+        Input(String location, OptionalLong length) {
+            this.location = location;
+            this.length = length;
+        }
+
+        @Override
+        public SeekableInputStream newStream() {
+            try {
+                byte[] bytes = read(location);
+                if (bytes == null) {
+                    throw missing();
+                }
+                length = OptionalLong.of(bytes.length);
+                return ByteBufferInputStream.wrap(ByteBuffer.wrap(bytes));
+            } catch (IOException e) {
+                throw failure("read", location, e);
+            }
+        }
+
+        @Override
+        public long getLength() {
+            return (length.isPresent() ? length : lookUp()).orElseThrow(this::missing);
+        }
+
+        @Override
+        public boolean exists() {
+            return lookUp().isPresent();
+        }
+
+        @Override
+        public String location() {
+            return location;
+        }
+
+        @Override
+        public String toString() {
+            return location;
+        }
+
+        private OptionalLong lookUp() {
+            try {
+                length = sizeOf(location);
+                return length;
+            } catch (IOException e) {
+                throw failure("find", location, e);
+            }
+        }
+
+        private NotFoundException missing() {
+            return new NotFoundException("No file is at %s", location);
+        }
+    }
+
+    private final class Output implements OutputFile {
+        private final String location;
+
+        Output(String location) {
+            this.location = location;
+        }
+
+        @Override
+        public PositionOutputStream create() {
+            if (toInputFile().exists()) {
+                throw new AlreadyExistsException("A file is already at %s", location);
+            }
+            return createOrOverwrite();
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite() {
+            return new Upload(location);
+        }
+
+        @Override
+        public InputFile toInputFile() {
+            return newInputFile(location);
+        }
+
+        @Override
+        public String location() {
+            return location;
+        }
+
+        @Override
+        public String toString() {
+            return location;
+        }
+    }
+
+    private final class Upload extends PositionOutputStream {
+        private final String location;
+        private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        private long position;
+        private boolean stored;
+
+        Upload(String location) {
+            this.location = location;
+        }
+
+        @Override
+        public void write(int oneByte) throws IOException {
+            advance(1);
+            bytes.write(oneByte);
+        }
+
+        @Override
+        public void write(byte[] source, int offset, int length) throws IOException {
+            advance(length);
+            bytes.write(source, offset, length);
+        }
+
+        @Override
+        public long getPos() {
+            return position;
+        }
+
+        @Override
+        public void close() throws IOException {
+            // Wrappers close more than once, and also after a refused write, which must not leave half a file.
+            if (!stored && position == bytes.size()) {
+                WholeFileIO.this.write(location, bytes.toByteArray());
+                stored = true;
+            }
+        }
+
+        private void advance(int length) throws IOException {
+            if (stored) {
+                throw new IOException(location + " is closed");
+            }
+            position += length;
+            checkSize(location, position);
+        }
+    }
+}

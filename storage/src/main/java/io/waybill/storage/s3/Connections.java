@@ -1,0 +1,105 @@
+package io.waybill.storage.s3;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClient;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.VertxInternal;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Blocking HTTP over a few shared event loops. Each loop has a pool of its own, so a request changes thread only twice. */
+final class Connections implements AutoCloseable {
+    private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    private static final Vertx VERTX = Vertx.vertx(new VertxOptions()
+            .setEventLoopPoolSize(LOOP_COUNT)
+            .setUseDaemonThread(true)
+            .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+    private static final List<Context> LOOPS = Stream.<Context>generate(((VertxInternal) VERTX)::createEventLoopContext)
+            .limit(LOOP_COUNT)
+            .toList();
+    /** S3 closes connections that have idled for about 20 seconds. */
+    private static final int KEEP_ALIVE_SECONDS = 15;
+
+    private final List<HttpClient> clients;
+    private final int timeoutMs;
+    private final long maxBodyBytes;
+
+    /** The body is empty for a HEAD, and when it is longer than the limit. */
+    record Response(int status, long length, byte[] body) {}
+
+    Connections(S3Settings settings, long maxBodyBytes) {
+        this.timeoutMs = settings.timeoutMs();
+        this.maxBodyBytes = maxBodyBytes;
+        HttpClientOptions options = new HttpClientOptions()
+                .setConnectTimeout(timeoutMs)
+                .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
+                .setMaxChunkSize(1 << 20);
+        PoolOptions pool = new PoolOptions().setHttp1MaxSize(Math.ceilDiv(settings.maxConnections(), LOOP_COUNT));
+        clients = LOOPS.stream()
+                .<HttpClient>map(_ -> VERTX.createHttpClient(options, pool))
+                .toList();
+    }
+
+    Response send(S3Request request, Map<String, String> headers) throws IOException {
+        RequestOptions options = new RequestOptions()
+                .setMethod(request.method())
+                .setSsl(request.secure())
+                .setHost(request.host())
+                .setPort(request.port())
+                .setURI(request.target())
+                .setTimeout(timeoutMs);
+        headers.forEach(options::putHeader);
+        Buffer body = Buffer.buffer(request.body());
+        int loop = ThreadLocalRandom.current().nextInt(LOOP_COUNT);
+        CompletableFuture<Response> result = new CompletableFuture<>();
+        LOOPS.get(loop)
+                .runOnContext(_ -> Future.succeededFuture(clients.get(loop))
+                        .compose(client -> client.request(options))
+                        .compose(http -> (request.method().equals(HttpMethod.PUT) ? http.send(body) : http.send())
+                                .compose(this::receive))
+                        .onComplete(result::complete, result::completeExceptionally));
+        try {
+            return result.get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(HttpClient::close);
+    }
+
+    private Future<Response> receive(HttpClientResponse http) {
+        String declared = http.getHeader("content-length");
+        long length = declared == null ? -1 : Long.parseLong(declared);
+        if (length > maxBodyBytes && !http.request().getMethod().equals(HttpMethod.HEAD)) {
+            http.exceptionHandler(_ -> {}).request().connection().close();
+            return Future.succeededFuture(new Response(http.statusCode(), length, new byte[0]));
+        }
+        Future<Buffer> body = http.body();
+        // The request's own timeout ends with the headers. After them, allow a further millisecond a kilobyte.
+        return body.timeout(timeoutMs + Math.max(0, length) / 1000, TimeUnit.MILLISECONDS)
+                .onFailure(_ -> http.request().connection().close())
+                .map(bytes -> new Response(http.statusCode(), length, bytes.getBytes()));
+    }
+}

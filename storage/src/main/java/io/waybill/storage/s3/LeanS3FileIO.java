@@ -1,0 +1,100 @@
+package io.waybill.storage.s3;
+
+import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Iterables;
+import io.vertx.core.http.HttpMethod;
+import io.waybill.storage.WholeFileIO;
+import io.waybill.storage.s3.Connections.Response;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import org.apache.iceberg.io.FileInfo;
+import org.jspecify.annotations.Nullable;
+
+/** Files in S3, each operation a single request. {@link S3Settings} has its properties. */
+public final class LeanS3FileIO extends WholeFileIO {
+    private static final long serialVersionUID = 1;
+    private static final byte[] NO_BODY = {};
+
+    private transient volatile @Nullable S3Client client;
+
+    public static boolean handles(String location) {
+        return S3Location.hasScheme(location);
+    }
+
+    @Override
+    public void initialize(Map<String, String> properties) {
+        super.initialize(properties);
+        client = new S3Client(S3Settings.of(properties), MAX_FILE_BYTES);
+    }
+
+    @Override
+    protected byte @Nullable [] read(String location) throws IOException {
+        Response response = call(HttpMethod.GET, location, NO_BODY);
+        checkSize(location, response.length());
+        return response.status() == 404 ? null : response.body();
+    }
+
+    @Override
+    protected OptionalLong sizeOf(String location) throws IOException {
+        Response response = call(HttpMethod.HEAD, location, NO_BODY);
+        return response.status() == 404 ? OptionalLong.empty() : OptionalLong.of(response.length());
+    }
+
+    @Override
+    protected void write(String location, byte[] bytes) throws IOException {
+        call(HttpMethod.PUT, location, bytes);
+    }
+
+    @Override
+    protected void delete(String location) throws IOException {
+        call(HttpMethod.DELETE, location, NO_BODY);
+    }
+
+    /** The prefix is text, as in Iceberg's S3FileIO: end it with a slash to mean a directory. */
+    @Override
+    public Iterable<FileInfo> listPrefix(String prefix) {
+        S3Location parsed = S3Location.ofPrefix(prefix);
+        return Iterables.concat(Iterables.transform(client().endpoints(), endpoint -> files(endpoint, parsed)));
+    }
+
+    @Override
+    public void close() {
+        client().close();
+    }
+
+    private Iterable<FileInfo> files(URI endpoint, S3Location prefix) {
+        Iterable<ListPage> pages = () -> new AbstractIterator<>() {
+            private @Nullable ListPage page;
+
+            @Override
+            protected @Nullable ListPage computeNext() {
+                if (page != null && page.nextToken().isEmpty()) {
+                    return endOfData();
+                }
+                try {
+                    page = client().list(endpoint, prefix, page == null ? "" : page.nextToken());
+                    return page;
+                } catch (IOException e) {
+                    throw failure("list", prefix.toString(), e);
+                }
+            }
+        };
+        return Iterables.concat(Iterables.transform(pages, ListPage::files));
+    }
+
+    private Response call(HttpMethod method, String location, byte[] body) throws IOException {
+        return client().call(method, S3Location.ofFile(location), body);
+    }
+
+    private S3Client client() {
+        return Objects.requireNonNull(client, "The FileIO has not been initialized");
+    }
+
+    private Object readResolve() {
+        initialize(properties());
+        return this;
+    }
+}

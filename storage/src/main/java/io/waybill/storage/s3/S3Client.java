@@ -1,0 +1,107 @@
+package io.waybill.storage.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.vertx.core.http.HttpMethod;
+import io.waybill.storage.s3.Connections.Response;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Signs, sends and retries. Every request that it makes is safe to repeat. */
+final class S3Client implements AutoCloseable {
+    private static final Pattern ERROR = Pattern.compile("<Code>(\\w+)</Code>\\s*(?:<Message>([^<]*))?");
+
+    private final S3Settings settings;
+    private final Signer signer;
+    private final Connections connections;
+
+    S3Client(S3Settings settings, long maxBodyBytes) {
+        this.settings = settings;
+        signer = new Signer(settings.credentials(), settings.region());
+        connections = new Connections(settings, maxBodyBytes);
+    }
+
+    List<URI> endpoints() {
+        return settings.endpoints();
+    }
+
+    /** Returns a success, or a 404 that says the key is absent. Anything else is an exception. */
+    Response call(HttpMethod method, S3Location file, byte[] body) throws IOException {
+        Map<String, String> headers = method.equals(HttpMethod.PUT) ? settings.writeHeaders() : Map.of();
+        return send(S3Request.of(method, shardOf(file), settings.pathStyle(), file, Map.of(), headers, body));
+    }
+
+    ListPage list(URI endpoint, S3Location prefix, String token) throws IOException {
+        Map<String, String> parameters =
+                new HashMap<>(Map.of("list-type", "2", "encoding-type", "url", "prefix", prefix.key()));
+        if (!token.isEmpty()) {
+            parameters.put("continuation-token", token);
+        }
+        S3Location bucket = prefix.withKey("");
+        S3Request request =
+                S3Request.of(HttpMethod.GET, endpoint, settings.pathStyle(), bucket, parameters, Map.of(), new byte[0]);
+        return ListPage.parse(send(request).body(), bucket);
+    }
+
+    @Override
+    public void close() {
+        connections.close();
+    }
+
+    private URI shardOf(S3Location file) {
+        List<URI> shards = settings.endpoints();
+        return shards.get(Hashing.consistentHash(file.key().hashCode(), shards.size()));
+    }
+
+    private Response send(S3Request request) throws IOException {
+        for (int attempt = 0; ; attempt++) {
+            Response response;
+            try {
+                response = connections.send(request, signer.sign(request, Instant.now()));
+            } catch (IOException e) {
+                backOff(
+                        attempt,
+                        new IOException("%s did not answer: %s".formatted(request.endpoint(), e.getMessage()), e));
+                continue;
+            }
+            if (response.status() / 100 == 2
+                    || (response.status() == 404 && request.method().equals(HttpMethod.HEAD))) {
+                return response;
+            }
+            Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
+            String code = error.find() ? error.group(1) : "";
+            if (code.equals("NoSuchKey") && !request.method().equals(HttpMethod.PUT)) {
+                return response;
+            }
+            String detail = code.isEmpty() || error.group(2) == null ? code : code + ": " + error.group(2);
+            IOException failure =
+                    new IOException("%s answered %d %s".formatted(request.endpoint(), response.status(), detail));
+            if (response.status() < 500 && response.status() != 429 && !code.equals("RequestTimeout")) {
+                throw failure;
+            }
+            backOff(attempt, failure);
+        }
+    }
+
+    private void backOff(int attempt, IOException failure) throws IOException {
+        if (attempt >= settings.retries()) {
+            throw failure;
+        }
+        long ceilingMs = Math.min(settings.maxWaitMs(), (long) settings.minWaitMs() << Math.min(attempt + 1, 30));
+        try {
+            Thread.sleep(ThreadLocalRandom.current().nextLong(ceilingMs / 2, ceilingMs + 1));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException(failure.getMessage());
+        }
+    }
+}

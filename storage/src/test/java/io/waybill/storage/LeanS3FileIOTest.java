@@ -1,0 +1,116 @@
+package io.waybill.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.blob.BlobService;
+import io.waybill.blob.Conditions;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.io.DelegateFileIO;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.util.SerializationUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LeanS3FileIOTest extends BlobServiceContract {
+    @Override
+    FileIO open() {
+        return openWith(Map.of());
+    }
+
+    @Test
+    void aWriteIsOnePutAndAReadIsOneGet() throws IOException {
+        List<Long> before = requests();
+        write(io, root + "file", new byte[5000]);
+        InputFile file = io.newInputFile(root + "file");
+        assertThat(file.newStream().readAllBytes()).hasSize(5000);
+        assertThat(file.getLength()).isEqualTo(5000);
+        assertThat(requests()).containsExactly(before.get(0) + 1, before.get(1) + 1, before.get(2));
+    }
+
+    @Test
+    void retriesThroughFailuresAndLostReplies() {
+        service.setConditions(new Conditions(1, 5, 0.2, 0.2));
+        try (FileIO patient = openWith(Map.of("s3.retry.num-retries", "50", "s3.retry.max-wait-ms", "5"))) {
+            assertThat(IntStream.range(0, 500)
+                            .boxed()
+                            .gather(Gatherers.mapConcurrent(
+                                    50, i -> read(patient, write(patient, root + i, new byte[i])).length == i)))
+                    .containsOnly(true);
+        }
+    }
+
+    @Test
+    void anOutageIsNeverTakenForAMissingFile() {
+        service.setConditions(new Conditions(0, 0, 1, 0));
+        try (FileIO hasty = openWith(Map.of("s3.retry.num-retries", "1"))) {
+            assertThatThrownBy(() -> hasty.newInputFile(root + "file").exists())
+                    .isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> read(hasty, root + "file"))
+                    .isInstanceOf(UncheckedIOException.class)
+                    .hasMessageContainingAll(root + "file", "503 SlowDown");
+        }
+    }
+
+    @Test
+    void givesUpOnSilentStorage() {
+        service.setConditions(new Conditions(3_600_000, 3_600_000, 0, 0));
+        try (FileIO hasty = openWith(Map.of("s3.retry.num-retries", "1", "s3.timeout-ms", "50"))) {
+            assertThatThrownBy(() -> read(hasty, root + "file")).hasMessageContaining("did not answer");
+        }
+    }
+
+    @Test
+    void spreadsKeysOverShardsAndListsThemAll(@TempDir Path directory) throws IOException {
+        try (BlobService second = BlobService.start(directory, 0);
+                DelegateFileIO sharded =
+                        (DelegateFileIO) openWith(Map.of("s3.shards", service.uri() + ", " + second.uri()))) {
+            IntStream.range(0, 100)
+                    .forEach(i -> assertThat(read(sharded, write(sharded, root + i, new byte[i])))
+                            .hasSize(i));
+            assertThat(sharded.listPrefix(root)).hasSize(100);
+            assertThat(second.requests("PUT")).isBetween(25L, 75L);
+        }
+    }
+
+    @Test
+    void worksAfterSerialization() throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
+            out.writeObject(io);
+        }
+        try (FileIO copy = SerializationUtil.deserializeFromBytes(bytes.toByteArray())) {
+            assertThat(read(copy, write(io, root + "file", new byte[] {1}))).containsExactly(1);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "client.assume-role.arn, arn, io-impl",
+        "s3.sse.type, custom, io-impl",
+        "s3.endpoint, localhost:9000, http[s]://host[:port]",
+        "s3.timeout-ms, 5s, s3.timeout-ms"
+    })
+    void refusesAPropertyThatItCannotHonour(String name, String value, String advice) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> openWith(Map.of(name, value)))
+                .withMessageContaining(advice);
+    }
+
+    private static List<Long> requests() {
+        return Stream.of("PUT", "GET", "HEAD").map(service::requests).toList();
+    }
+}

@@ -1,0 +1,65 @@
+package io.waybill.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.iceberg.io.FileIO;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalFileIOTest extends FileIOContract {
+    @TempDir
+    Path directory;
+
+    @Override
+    String warehouse() {
+        return "file://" + directory;
+    }
+
+    @Override
+    FileIO open() {
+        return Storage.open(warehouse(), Map.of());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "file:", "file://"})
+    void everySpellingIsTheSameFile(String scheme) {
+        write(io, scheme + directory + "/file", new byte[] {7});
+        assertThat(directory.resolve("file")).hasBinaryContent(new byte[] {7});
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"warehouse", "gs://bucket/w", "file://host/w", ""})
+    void refusesAWarehouseThatItCannotServe(String warehouse) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> Storage.open(warehouse, Map.of()))
+                .withMessageContaining("io-impl");
+    }
+
+    @Test
+    void aPurgeDoesNotFollowLinks() throws IOException {
+        write(io, directory + "/outside/kept", new byte[1]);
+        Files.createSymbolicLink(
+                Files.createDirectory(directory.resolve("table")).resolve("link"), directory.resolve("outside"));
+        io.deletePrefix(directory + "/table/");
+        assertThat(directory.resolve("outside/kept")).exists();
+    }
+
+    @Test
+    void aFileOverTheLimitIsRefusedAndNotLeftHalfWritten() throws IOException {
+        try (OutputStream out = io.newOutputFile(root + "huge").create()) {
+            out.write(1);
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> out.write(new byte[WholeFileIO.MAX_FILE_BYTES]))
+                    .withMessageContaining("256 MiB");
+        }
+        assertThat(io.newInputFile(root + "huge").exists()).isFalse();
+    }
+}
