@@ -1,0 +1,34 @@
+package io.waybill.client;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Steps into Iceberg's fluent builders, whose classes cannot be extended and whose interfaces are long. */
+final class Intercepted {
+    interface Interceptor {
+        @Nullable
+        Object around(String method, Supplier<@Nullable Object> proceed);
+    }
+
+    private Intercepted() {}
+
+    static <T> T of(Class<T> type, T target, Interceptor interceptor) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> {
+            Object result = interceptor.around(method.getName(), () -> {
+                try {
+                    return method.invoke(target, args);
+                } catch (InvocationTargetException e) {
+                    if (e.getCause() instanceof Error error) {
+                        throw error;
+                    }
+                    throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+                } catch (IllegalAccessException e) {
+                    throw new IllegalStateException(e);
+                }
+            });
+            return target.equals(result) ? proxy : result;
+        }));
+    }
+}

@@ -1,0 +1,83 @@
+package io.waybill.client;
+
+import io.waybill.client.transport.Call;
+import io.waybill.protocol.Headers;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.iceberg.LocationProviders;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.UpdateRequirements;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.LocationUtil;
+
+/**
+ * Commits by the standard protocol, strictly unless {@code rebase} says otherwise.
+ *
+ * @param commits names the commit that each sending belongs to
+ * @param withFile whether every version handed out must have a metadata file, which costs the catalog a write
+ * @param layout the metadata that says where new files go
+ */
+record Operations(
+        RemoteTable table,
+        Supplier<Commit> commits,
+        BooleanSupplier rebase,
+        boolean withFile,
+        Supplier<TableMetadata> layout)
+        implements TableOperations {
+
+    static Operations strict(RemoteTable table, Supplier<Commit> commits, boolean withFile) {
+        return new Operations(table, commits, () -> false, withFile, table::definition);
+    }
+
+    @Override
+    public TableMetadata current() {
+        return table.current(withFile);
+    }
+
+    @Override
+    public TableMetadata refresh() {
+        return table.load(withFile).metadata();
+    }
+
+    @Override
+    public void commit(TableMetadata base, TableMetadata metadata) {
+        List<MetadataUpdate> updates = metadata.changes();
+        var request = new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, updates), updates);
+        Call call = Call.post(table.path, UpdateTableRequestParser.toJson(request), table.name)
+                .with(Map.of(Headers.REBASE, Boolean.toString(rebase.getAsBoolean()), "Prefer", "return=minimal"));
+        commits.get().send(table.sender, call, Outcome::ofHeaders);
+        table.changed();
+    }
+
+    @Override
+    public FileIO io() {
+        return table.io;
+    }
+
+    @Override
+    public String metadataFileLocation(String fileName) {
+        TableMetadata metadata = layout.get();
+        String folder = metadata.property(TableProperties.WRITE_METADATA_LOCATION, metadata.location() + "/metadata");
+        return LocationUtil.stripTrailingSlash(folder) + "/" + fileName;
+    }
+
+    @Override
+    public LocationProvider locationProvider() {
+        TableMetadata metadata = layout.get();
+        return LocationProviders.locationsFor(metadata.location(), metadata.properties());
+    }
+
+    /** A transaction asks this only where its files go. */
+    @Override
+    public TableOperations temp(TableMetadata uncommitted) {
+        return new Operations(table, commits, rebase, withFile, () -> uncommitted);
+    }
+}

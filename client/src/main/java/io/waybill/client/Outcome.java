@@ -1,0 +1,50 @@
+package io.waybill.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.client.transport.Answer;
+import io.waybill.protocol.Headers;
+import java.io.Serializable;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of a commit.
+ *
+ * @param snapshotId the snapshot that it added, if any
+ * @param sequenceNumber that snapshot's, where the catalog gave it
+ * @param message why it was refused
+ */
+public record Outcome(
+        Kind kind,
+        @Nullable Long snapshotId,
+        @Nullable Long sequenceNumber,
+        @Nullable String message) implements Serializable {
+
+    public enum Kind {
+        COMMITTED,
+        /** Every attempt so far was refused. It may be built again under the same key. */
+        REFUSED,
+        /** Nothing has been decided, though a request may be on its way. */
+        UNSEEN,
+        /** The key is too old for the catalog to tell, and can no longer be used. */
+        EXPIRED
+    }
+
+    public boolean isCommitted() {
+        return kind == Kind.COMMITTED;
+    }
+
+    /** From a standard commit's headers. Its body is the whole table, which is not worth parsing. */
+    static Outcome ofHeaders(Answer answer) {
+        String snapshotId = answer.header(Headers.SNAPSHOT_ID);
+        return new Outcome(Kind.COMMITTED, snapshotId == null ? null : Long.valueOf(snapshotId), null, null);
+    }
+
+    static Outcome of(JsonNode json) {
+        return new Outcome(
+                Kind.valueOf(json.required("outcome").asText().toUpperCase(Locale.ROOT)),
+                json.hasNonNull("snapshot-id") ? json.get("snapshot-id").asLong() : null,
+                json.hasNonNull("sequence-number") ? json.get("sequence-number").asLong() : null,
+                json.path("message").textValue());
+    }
+}

@@ -1,0 +1,125 @@
+package io.waybill.client;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.waybill.client.transport.Answer;
+import io.waybill.client.transport.Call;
+import io.waybill.client.transport.Sender;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.ErrorHandlers;
+import org.apache.iceberg.rest.RESTUtil;
+import org.jspecify.annotations.Nullable;
+
+/** What one table object knows of its table. A commit only marks that knowledge stale, and whoever needs more loads. */
+final class RemoteTable {
+    final TableIdentifier name;
+    final String path;
+    final Sender sender;
+    final FileIO io;
+
+    private final Cache<TableIdentifier, Version> cache;
+    private final ReentrantLock loading = new ReentrantLock();
+
+    /** The snapshot that our last append left at the head of each branch, since the last load. */
+    private final Map<String, Long> appended = new HashMap<>();
+
+    private volatile Version held;
+
+    // This object's commits are numbered: the latest, the latest that was no plain append, and the latest in `held`.
+    private long commits;
+    private long lastChange;
+    private long commitsLoaded;
+
+    RemoteTable(
+            TableIdentifier name,
+            String path,
+            Sender sender,
+            FileIO io,
+            Cache<TableIdentifier, Version> cache,
+            Version held) {
+        this.name = name;
+        this.path = path;
+        this.sender = sender;
+        this.io = io;
+        this.cache = cache;
+        this.held = held;
+    }
+
+    /** A version with this object's own changes to schema, properties and the like. It may lack its appends. */
+    TableMetadata definition() {
+        return (isBehind(false) ? load(false) : held).metadata();
+    }
+
+    /** A version with all of this object's own commits, and with a metadata file if that is asked for. */
+    TableMetadata current(boolean withFile) {
+        return (isBehind(true) || (withFile && !held.hasFile()) ? load(withFile) : held).metadata();
+    }
+
+    Version load(boolean withFile) {
+        loading.lock();
+        try {
+            long commitsBefore = commits();
+            Version loaded = fetch(withFile);
+            if (held != Version.NONE && !Objects.equals(held.uuid(), loaded.uuid())) {
+                throw new IllegalStateException(
+                        "Table UUID does not match: current=%s != refreshed=%s".formatted(held.uuid(), loaded.uuid()));
+            }
+            hold(loaded, commitsBefore);
+            return loaded;
+        } finally {
+            loading.unlock();
+        }
+    }
+
+    /** The newest snapshot known to be on a branch, without a load. */
+    synchronized @Nullable Long headOf(String branch) {
+        SnapshotRef ref = held.metadata().ref(branch);
+        return appended.getOrDefault(branch, ref == null ? null : ref.snapshotId());
+    }
+
+    synchronized void appended(String branch, @Nullable Long snapshotId) {
+        commits++;
+        appended.put(branch, snapshotId);
+    }
+
+    synchronized void changed() {
+        lastChange = ++commits;
+        appended.clear();
+    }
+
+    private Version fetch(boolean withFile) {
+        Version cached = cache.getIfPresent(name);
+        Version since = cached != null && (held.token() == null || cached.isAfter(held)) ? cached : held;
+        String token = since.token();
+        String query = "?file=" + withFile + (token == null ? "" : "&since=" + RESTUtil.encodeString(token));
+        Answer answer = sender.send(Call.get(path + "/changes" + query, name));
+        Version loaded =
+                since.with(answer.orThrow(ErrorHandlers.tableErrorHandler()).json());
+        if (loaded != cached) {
+            cache.put(name, loaded);
+        }
+        return loaded;
+    }
+
+    private synchronized void hold(Version loaded, long commitsBefore) {
+        held = loaded;
+        commitsLoaded = commitsBefore;
+        if (commits == commitsBefore) {
+            appended.clear();
+        }
+    }
+
+    private synchronized boolean isBehind(boolean appendsCount) {
+        return commitsLoaded < (appendsCount ? commits : lastChange);
+    }
+
+    private synchronized long commits() {
+        return commits;
+    }
+}

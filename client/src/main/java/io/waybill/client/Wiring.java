@@ -1,0 +1,127 @@
+package io.waybill.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.client.transport.RestAdapter;
+import io.waybill.client.transport.RetryPolicy;
+import io.waybill.client.transport.Sender;
+import io.waybill.client.transport.Transport;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.CloseableGroup;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.ResolvingFileIO;
+import org.apache.iceberg.metrics.MetricsReporter;
+import org.apache.iceberg.rest.RESTCatalogProperties;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.auth.AuthManager;
+import org.apache.iceberg.rest.auth.AuthManagers;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.util.EnvironmentUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and owns a catalog's parts. Iceberg configures a catalog after constructing it, so they come in stages. */
+final class Wiring implements Function<Map<String, String>, RESTClient>, Closeable {
+    private record Ready(Sender sender, ResourcePaths paths, FileIO io, MetricsReporter reporter) {}
+
+    // What an application may supply. It stays the application's to close.
+    @Nullable
+    Connection connection;
+
+    @Nullable
+    FileIO sharedIo;
+
+    @Nullable
+    RetryPolicy retries;
+
+    @Nullable
+    Object hadoopConf;
+
+    UnaryOperator<Transport> decorator = UnaryOperator.identity();
+
+    private final CloseableGroup owned = new CloseableGroup();
+    private @Nullable FileIO ownIo;
+    private @Nullable Ready ready;
+
+    /** The first stage. Returns the properties as Iceberg's catalog needs them, with a single address. */
+    Map<String, String> connect(Map<String, String> given) {
+        Map<String, String> properties = new HashMap<>(EnvironmentUtil.resolveAll(given));
+        if (connection == null) {
+            connection = Connection.open(properties);
+            owned.addCloseable(connection);
+        }
+        properties.put(CatalogProperties.URI, connection.nodes.seeds().get(0).toString());
+        // The catalog does nothing with reports, and sending them takes a thread and a request a commit.
+        properties.put(RESTCatalogProperties.METRICS_REPORTING_ENABLED, "false");
+        return properties;
+    }
+
+    @Override
+    public RESTClient apply(Map<String, String> properties) {
+        return new RestAdapter(newSender(properties));
+    }
+
+    /** One for all tables, which Iceberg's catalog closes. It opens no connection until it is used. */
+    FileIO ownIo(Map<String, String> properties) {
+        if (ownIo == null) {
+            String type = properties.getOrDefault(CatalogProperties.FILE_IO_IMPL, ResolvingFileIO.class.getName());
+            ownIo = CatalogUtil.loadFileIO(type, properties, hadoopConf);
+        }
+        return ownIo;
+    }
+
+    /** The last stage, with the catalog's own settings merged in. Iceberg keeps its session private, so we open one. */
+    void finish(String name, Map<String, String> properties) {
+        Sender anonymous = newSender(properties);
+        AuthManager manager = AuthManagers.loadAuthManager(name, properties);
+        owned.addCloseable(manager);
+        AuthSession session = manager.catalogSession(new RestAdapter(anonymous), properties);
+        owned.addCloseable(session);
+        MetricsReporter reporter = CatalogUtil.loadMetricsReporter(properties);
+        owned.addCloseable(reporter);
+        FileIO io = sharedIo != null ? sharedIo : ownIo(properties);
+        ready = new Ready(anonymous.with(session), ResourcePaths.forCatalogProperties(properties), io, reporter);
+    }
+
+    Sender sender() {
+        return ready().sender();
+    }
+
+    ResourcePaths paths() {
+        return ready().paths();
+    }
+
+    WaybillTable table(String fullName, TableIdentifier name, Version held) {
+        var remote = new RemoteTable(
+                name, paths().table(name), sender(), ready().io(), requireNonNull(connection).versions, held);
+        return new WaybillTable(remote, Commit::create, fullName, ready().reporter());
+    }
+
+    @Override
+    public void close() throws IOException {
+        owned.close();
+    }
+
+    private Sender newSender(Map<String, String> properties) {
+        Connection shared = requireNonNull(connection);
+        return new Sender(
+                shared.nodes,
+                decorator.apply(shared.http),
+                retries != null ? retries : RetryPolicy.of(properties),
+                RESTUtil.configHeaders(properties),
+                AuthSession.EMPTY);
+    }
+
+    private Ready ready() {
+        return requireNonNull(ready, "The catalog has not been initialized");
+    }
+}

@@ -1,0 +1,177 @@
+package io.waybill.client.transport;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.protocol.Ownership;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Knows which nodes serve, by asking them for {@code /v1/nodes}. That question tells a failed node from a busy one,
+ * which a timeout cannot: calls leave the first quickly, and add no load to the second.
+ */
+public final class Nodes {
+    private static final Logger LOG = LoggerFactory.getLogger(Nodes.class);
+    private static final Duration WATCH_EVERY = Duration.ofMillis(100);
+    private static final Duration PROBE_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration REFRESH_EVERY = Duration.ofSeconds(1);
+    private static final Executor PROBES = Executors.newCachedThreadPool(Nodes::daemon);
+    private static final ScheduledThreadPoolExecutor TIMER = new ScheduledThreadPoolExecutor(1, Nodes::daemon);
+
+    static {
+        TIMER.setRemoveOnCancelPolicy(true);
+    }
+
+    private record Probe(long startNanos, CompletableFuture<Boolean> serves) {
+        boolean isOld() {
+            return serves.isDone() && System.nanoTime() - startNanos > WATCH_EVERY.toNanos();
+        }
+    }
+
+    private final List<URI> seeds;
+    private final Transport transport;
+    private final Map<URI, Probe> probes = new ConcurrentHashMap<>();
+    private final Set<URI> failed = ConcurrentHashMap.newKeySet();
+    private final AtomicLong refreshAtNanos = new AtomicLong(System.nanoTime());
+    private volatile Map<String, URI> live = Map.of();
+    private volatile Map<String, String> credentials = Map.of();
+
+    public Nodes(List<URI> seeds, Transport transport) {
+        this.seeds = List.copyOf(seeds);
+        this.transport = transport;
+    }
+
+    public List<URI> seeds() {
+        return seeds;
+    }
+
+    /** The table's owner, or else any node that serves; not {@code other}, if there is a choice. */
+    URI pick(@Nullable TableIdentifier table, @Nullable URI other) {
+        Map<String, URI> usable = live;
+        if (other != null || !failed.isEmpty()) {
+            usable = new HashMap<>(usable);
+            usable.values().removeIf(node -> node.equals(other) || failed.contains(node));
+        }
+        if (usable.isEmpty()) {
+            List<URI> known = Stream.concat(seeds.stream(), live.values().stream())
+                    .filter(node -> !node.equals(other))
+                    .toList();
+            List<URI> hopeful =
+                    known.stream().filter(node -> !failed.contains(node)).toList();
+            return anyOf(!hopeful.isEmpty() ? hopeful : !known.isEmpty() ? known : seeds);
+        }
+        return table == null
+                ? anyOf(List.copyOf(usable.values()))
+                : usable.getOrDefault(Ownership.ownerOf(table, usable.keySet()), seeds.get(0));
+    }
+
+    /**
+     * Completes {@code abandoned} once this node has stopped serving and another serves. Cancel the result when the
+     * attempt ends. Probes borrow the attempt's token, so an idle client sends nothing.
+     */
+    Future<?> watch(URI node, Call call, CompletableFuture<Void> abandoned) {
+        String authorization = call.headers().get("Authorization");
+        credentials = authorization == null ? Map.of() : Map.of("Authorization", authorization);
+        refreshIfDue(node);
+        Runnable check = () -> {
+            var unused = serves(node)
+                    .thenCompose(serves -> serves ? completedFuture(false) : serves(pick(null, node)))
+                    .thenAccept(better -> {
+                        if (better) {
+                            abandoned.complete(null);
+                        }
+                    });
+        };
+        return TIMER.scheduleWithFixedDelay(check, WATCH_EVERY.toMillis(), WATCH_EVERY.toMillis(), MILLISECONDS);
+    }
+
+    /** Looks into a node that gave no answer. */
+    void suspect(URI node) {
+        var unused = serves(node);
+    }
+
+    private void refreshIfDue(URI node) {
+        long due = refreshAtNanos.get();
+        long now = System.nanoTime();
+        if (now - due >= 0 && refreshAtNanos.compareAndSet(due, now + REFRESH_EVERY.toNanos())) {
+            suspect(node);
+            failed.forEach(this::suspect);
+        }
+    }
+
+    /** However many calls wait on a node, it gets one probe at a time. */
+    private CompletableFuture<Boolean> serves(URI node) {
+        Probe latest = probes.compute(
+                node,
+                (key, last) -> last == null || last.isOld()
+                        ? new Probe(System.nanoTime(), CompletableFuture.supplyAsync(() -> probe(node), PROBES))
+                        : last);
+        return latest.serves();
+    }
+
+    private boolean probe(URI node) {
+        var late = new CompletableFuture<Void>().completeOnTimeout(null, PROBE_TIMEOUT.toMillis(), MILLISECONDS);
+        boolean serves = false;
+        try {
+            Call call = Call.get("v1/nodes", null).with(credentials);
+            Answer answer = transport.send(new Attempt(node, call, PROBE_TIMEOUT, late));
+            serves = answer.isSuccess() ? learn(answer.json()) : answer.status() < 500;
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("No answer from {}", node, e);
+        }
+        if (serves ? failed.remove(node) : failed.add(node)) {
+            LOG.info("Catalog node {} {}", node, serves ? "serves again" : "does not serve");
+        }
+        return serves;
+    }
+
+    /** A node without a leader may be in a minority, so its view of the others is ignored. */
+    private boolean learn(JsonNode view) {
+        if (!view.hasNonNull("leader")) {
+            return false;
+        }
+        Map<String, URI> members = new HashMap<>();
+        for (JsonNode node : view.path("nodes")) {
+            if (node.path("live").asBoolean()) {
+                members.put(
+                        node.path("id").asText(),
+                        URI.create(RESTUtil.stripTrailingSlash(node.path("uri").asText())));
+            }
+        }
+        live = members;
+        // A node that the cluster has given up on is probed again only once it is listed again.
+        failed.removeIf(node -> !seeds.contains(node) && !members.containsValue(node));
+        return true;
+    }
+
+    private static URI anyOf(List<URI> nodes) {
+        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    }
+
+    private static Thread daemon(Runnable task) {
+        Thread thread = new Thread(task, "waybill-nodes");
+        thread.setDaemon(true);
+        return thread;
+    }
+}

@@ -1,0 +1,143 @@
+package io.waybill.client.transport;
+
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.rest.HTTPHeaders;
+import org.apache.iceberg.rest.HTTPRequest;
+import org.apache.iceberg.rest.ImmutableHTTPRequest;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Resends a call until a node gives a final answer. A change whose outcome stays unknown always ends in {@link
+ * CommitStateUnknownException}, after which Iceberg and its engines delete no files.
+ *
+ * @param headers sent with every call that does not set them itself
+ */
+public record Sender(
+        Nodes nodes, Transport transport, RetryPolicy policy, Map<String, String> headers, AuthSession auth) {
+    private static final Logger LOG = LoggerFactory.getLogger(Sender.class);
+    private static final int TOO_MANY_REQUESTS = 429;
+
+    public Sender with(AuthSession session) {
+        return new Sender(nodes, transport, policy, headers, session);
+    }
+
+    public Answer send(Call call) {
+        return send(call, false);
+    }
+
+    /** @param sentBefore whether the call's key may have been sent already, here or by another process */
+    public Answer send(Call call, boolean sentBefore) {
+        long start = System.nanoTime();
+        boolean inDoubt = sentBefore;
+        URI node = nodes.pick(call.table(), null);
+        for (int failures = 1; ; failures++) {
+            Exception failure;
+            Answer answer = null;
+            try {
+                answer = attempt(node, call);
+                if (isFinal(answer)) {
+                    return trusted(call, answer, inDoubt);
+                }
+                failure = new RESTException("%s answered %s: %s", node, answer.status(), answer.text());
+            } catch (IOException e) {
+                failure = new IOException("No answer from " + node + ": " + e.getMessage(), e);
+            }
+            boolean shed = answer != null && answer.status() == TOO_MANY_REQUESTS;
+            if (!shed) {
+                inDoubt = true;
+                nodes.suspect(node);
+            }
+            Duration elapsed = Duration.ofNanos(System.nanoTime() - start);
+            pause(call, failures, elapsed, shed ? retryAfter(answer) : Duration.ZERO, failure);
+            node = nodes.pick(call.table(), shed ? null : node);
+        }
+    }
+
+    /** Sends once, to a server outside the cluster such as an identity provider. */
+    Answer sendOutside(URI server, Call call) {
+        try {
+            return transport.send(
+                    new Attempt(server, authenticated(server, call), policy.timeout(), new CompletableFuture<>()));
+        } catch (IOException e) {
+            throw new RESTException(e, "No answer from %s to %s", server, call);
+        }
+    }
+
+    private Answer attempt(URI node, Call call) throws IOException {
+        Call authenticated = authenticated(node, call);
+        var abandoned = new CompletableFuture<Void>();
+        Future<?> watch = nodes.watch(node, authenticated, abandoned);
+        try {
+            return transport.send(new Attempt(node, authenticated, policy.timeout(), abandoned));
+        } finally {
+            watch.cancel(false);
+        }
+    }
+
+    /** Done for each attempt, because a token may have been renewed since the last. */
+    private Call authenticated(URI node, Call call) {
+        HTTPRequest request = ImmutableHTTPRequest.builder()
+                .baseUri(node)
+                .method(HTTPRequest.HTTPMethod.valueOf(call.method()))
+                .path(call.path())
+                .headers(HTTPHeaders.of(call.headers()))
+                .build();
+        Map<String, String> all = new HashMap<>(headers);
+        auth.authenticate(request).headers().entries().forEach(header -> all.put(header.name(), header.value()));
+        return call.with(all);
+    }
+
+    private static boolean isFinal(Answer answer) {
+        int status = answer.status();
+        return status == 501 || (status < 500 && status != 408 && status != TOO_MANY_REQUESTS);
+    }
+
+    /** A node refuses a token before it looks up the key, so that answer says nothing about an earlier sending. */
+    private static Answer trusted(Call call, Answer answer, boolean inDoubt) {
+        if (inDoubt && call.isChange() && (answer.status() == 401 || answer.status() == 403)) {
+            throw giveUp(call, new RESTException("Not authorized to resend: %s", answer.text()));
+        }
+        return answer;
+    }
+
+    private void pause(Call call, int failures, Duration elapsed, Duration atLeast, Exception failure) {
+        Duration pause = policy.pause(call, failures, elapsed);
+        if (pause == null || Thread.currentThread().isInterrupted()) {
+            throw giveUp(call, failure);
+        }
+        if (failures >= 16 && Integer.bitCount(failures) == 1) {
+            LOG.warn("Still resending {} after {} s. {}", call, elapsed.toSeconds(), failure.getMessage());
+        }
+        try {
+            Thread.sleep(Math.max(pause.toMillis(), atLeast.toMillis()));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw giveUp(call, failure);
+        }
+    }
+
+    /** With up to half as much again, so that those who were shed together do not return together. */
+    private static Duration retryAfter(@Nullable Answer answer) {
+        String seconds = answer == null ? null : answer.header("Retry-After");
+        long millis = seconds != null && seconds.matches("\\d{1,3}") ? Long.parseLong(seconds) * 1000 : 100;
+        return Duration.ofMillis(millis + ThreadLocalRandom.current().nextLong(millis / 2 + 1));
+    }
+
+    private static RuntimeException giveUp(Call call, Exception failure) {
+        return call.isChange()
+                ? new CommitStateUnknownException("Gave up on " + call, failure)
+                : new RESTException(failure, "Gave up on %s. %s", call, failure.getMessage());
+    }
+}
