@@ -3,6 +3,7 @@ package io.waybill.ledger.store;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * A replica on disk. It never syncs while applying: a crash takes it back to an earlier position, no earlier than its
@@ -78,6 +79,10 @@ public final class Store extends Replica implements AutoCloseable {
                 database.property("estimate-num-keys", Space.NOTES),
                 database.property("live-sst-files-size", Space.NOTES),
                 database.property("live-sst-files-size", Space.ROWS)));
+    }
+
+    void ingestKeys(List<Path> files) {
+        disk.use(database -> database.ingest(Space.KEYS, files));
     }
 
     @Override

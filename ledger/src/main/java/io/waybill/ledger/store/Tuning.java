@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -52,7 +53,10 @@ final class Tuning {
     }
 
     private static ColumnFamilyOptions family(BlockBasedTableConfig table) {
-        return new ColumnFamilyOptions()
+        // By default a block that shrinks by less than an eighth is stored as it is, and key records shrink by less.
+        Properties keepAnyGain = new Properties();
+        keepAnyGain.setProperty("compression_opts", "{max_compressed_bytes_per_kb=1000}");
+        return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(keepAnyGain)
                 .setTableFormatConfig(table)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
                 .setMaxWriteBufferNumber(4)

@@ -1,0 +1,160 @@
+package io.waybill.ledger.store;
+
+import static io.waybill.ledger.store.Driver.DAY;
+import static io.waybill.ledger.store.Driver.EPOCH;
+import static io.waybill.ledger.store.Driver.HOUR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Command.Claim;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Verdict;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The figures in docs/storage-format.md. It runs only when named: {@code -Dtest=StoreBenchmark -Dkeys=50000000}. */
+class StoreBenchmark {
+    private static final long KEYS = Long.getLong("keys", 0);
+    private static final int COMMANDS = Integer.getInteger("commands", 1_500_000);
+    private static final int BATCH = Integer.getInteger("batch", 64);
+    private static final int TABLES = 30_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final long[] versions = new long[TABLES];
+
+    @Test
+    void measure(@TempDir Path directory) {
+        long start = System.nanoTime();
+        KeyLoader.load(List.of(directory), KEYS, StoreBenchmark::aged, _ -> {});
+        System.out.printf("loaded %,d keys in %.1f s%n", KEYS, secondsSince(start));
+        start = System.nanoTime();
+        try (Store store = Store.open(directory)) {
+            System.out.printf("opened in %.2f s: %s%n", secondsSince(start), store.stats());
+            new Driver(store).tickTo(EPOCH);
+            if (KEYS > 0) {
+                time(
+                        "day-old key",
+                        _ -> assertThat(store.record(
+                                        aged(random.nextLong(KEYS / 24)).claim().key()))
+                                .isNotNull());
+                time(
+                        "any old key",
+                        _ -> assertThat(store.record(
+                                        aged(random.nextLong(KEYS)).claim().key()))
+                                .isNotNull());
+            }
+            apply(store);
+            time("fresh key", _ -> store.record(Driver.key(store.timeMillis(), random)));
+            time("absent note", _ -> store.rows().note(Driver.bytes(17, random)));
+            start = System.nanoTime();
+            store.checkpoint(directory.resolve("checkpoint"));
+            System.out.printf("checkpoint in %.2f s: %s%n", secondsSince(start), store.stats());
+            start = System.nanoTime();
+            System.out.printf("%s in %.1f s%n", store.digest().join(), secondsSince(start));
+        }
+    }
+
+    /** Four hours of commits in ledger time, so that the oldest keys expire meanwhile. */
+    private void apply(Store store) {
+        long[] nanos = new long[COMMANDS / BATCH];
+        for (int batch = 0; batch < nanos.length; batch++) {
+            List<Entry> entries = new ArrayList<>();
+            for (long n = (long) batch * BATCH; entries.size() < BATCH; n++) {
+                long now = EPOCH + n * 4 * HOUR / COMMANDS;
+                entries.add(Driver.entry(n + 2, now, commit(random.nextInt(TABLES), now)));
+            }
+            long start = System.nanoTime();
+            List<Verdict> verdicts = store.apply(entries);
+            nanos[batch] = System.nanoTime() - start;
+            assertThat(verdicts).containsOnly(new Verdict.Applied());
+        }
+        System.out.printf("%,.0f commands/s%n", COMMANDS / (Arrays.stream(nanos).sum() / 1e9));
+        report("batch of " + BATCH, nanos);
+    }
+
+    /** Two conditions, six puts of which one is 800 bytes, a note and a key. */
+    private Command commit(int table, long now) {
+        long version = versions[table]++;
+        byte[] head = row(0, table, 0);
+        byte[] summary = Arrays.copyOf(Driver.bytes(200, random), 800);
+        return new Command(
+                claim(Driver.key(now - random.nextInt(50), random), random),
+                List.of(
+                        version == 0
+                                ? new Condition.Absent(head)
+                                : new Condition.StartsWith(
+                                        head, new Packer().fixed(version).pack()),
+                        new Condition.Absent(row(5, table, random.nextLong()))),
+                List.of(
+                        new Edit.Put(
+                                head,
+                                new Packer()
+                                        .fixed(version + 1)
+                                        .raw(Driver.bytes(120, random))
+                                        .pack()),
+                        new Edit.Put(row(1, table, version), summary),
+                        new Edit.Put(row(2, table, version), Driver.bytes(16, random)),
+                        new Edit.Put(row(3, table, version), Driver.bytes(40, random)),
+                        new Edit.Put(row(4, table, 0), Driver.bytes(16, random)),
+                        new Edit.Put(row(5, table, random.nextLong()), Driver.bytes(8, random)),
+                        new Edit.Note(Driver.bytes(17, random), Driver.bytes(16, random))));
+    }
+
+    private static byte[] row(int kind, int table, long item) {
+        return new Packer()
+                .tag(kind)
+                .fixed(table * 0x9E3779B97F4A7C15L)
+                .fixed(item)
+                .pack();
+    }
+
+    /** Spread evenly over the last day. */
+    private static KeyLoader.Decision aged(long n) {
+        SplittableRandom random = new SplittableRandom(n);
+        long scaled = (long) ((double) n / KEYS * (DAY - 1) * 0x1000);
+        long mintedAt = EPOCH - DAY + 1 + (scaled >> 12);
+        long jitter = random.nextLong(Math.clamp(DAY * 0x1000 / KEYS, 1, 0x1000));
+        UUID key = new UUID(
+                mintedAt << 16 | 0x7000 | Math.min(0xFFF, (scaled & 0xFFF) + jitter / 2),
+                Long.MIN_VALUE | random.nextLong() >>> 2);
+        return new KeyLoader.Decision(claim(key, random), mintedAt + random.nextInt(50));
+    }
+
+    /** The worst case: nothing in the outcome compresses. */
+    private static Claim claim(UUID key, SplittableRandom random) {
+        return new Claim(key, random.nextLong(), Driver.bytes(37, random));
+    }
+
+    private static void time(String name, LongConsumer lookup) {
+        long[] nanos = new long[100_000];
+        for (int i = 0; i < nanos.length; i++) {
+            long start = System.nanoTime();
+            lookup.accept(i);
+            nanos[i] = System.nanoTime() - start;
+        }
+        report(name, nanos);
+    }
+
+    private static void report(String name, long[] nanos) {
+        Arrays.sort(nanos);
+        System.out.printf(
+                "%s: p50 %.1f us, p99 %.1f us, max %.0f us%n",
+                name,
+                nanos[nanos.length / 2] / 1e3,
+                nanos[nanos.length * 99 / 100] / 1e3,
+                nanos[nanos.length - 1] / 1e3);
+    }
+
+    private static double secondsSince(long nanos) {
+        return (System.nanoTime() - nanos) / 1e9;
+    }
+}
