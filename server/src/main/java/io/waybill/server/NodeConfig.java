@@ -1,13 +1,19 @@
 package io.waybill.server;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.waybill.catalog.Settings;
+import io.waybill.ledger.raft.Member;
+import io.waybill.server.http.Listener;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -23,6 +29,9 @@ public final class NodeConfig {
     private static final String STORAGE = "storage.";
     private static final String CLIENT = "client.";
     private static final Pattern SIZE = Pattern.compile("(?i)(\\d{1,12}) ?([KMG]?)B");
+    private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|m|h)");
+    private static final Map<String, ChronoUnit> TIME_UNITS =
+            Map.of("ms", ChronoUnit.MILLIS, "s", ChronoUnit.SECONDS, "m", ChronoUnit.MINUTES, "h", ChronoUnit.HOURS);
 
     private final Map<String, String> values;
 
@@ -77,6 +86,46 @@ public final class NodeConfig {
         return Path.of(text(Option.DATA_DIR));
     }
 
+    Path backupDirectory() {
+        String chosen = text(Option.BACKUP_DIR);
+        return Path.of(chosen.isEmpty() ? dataDirectory().toAbsolutePath().normalize() + "-backups" : chosen);
+    }
+
+    List<Member> founders() {
+        return list(Option.MEMBERS).stream()
+                .map(text -> member(Option.MEMBERS, text))
+                .toList();
+    }
+
+    Member self() {
+        if (!text(Option.NODE_ADDRESS).isEmpty()) {
+            return member(Option.NODE_ADDRESS, id() + "=" + text(Option.NODE_ADDRESS));
+        }
+        return founders().stream()
+                .filter(member -> member.id().equals(id()))
+                .findAny()
+                .orElseThrow(() -> new ConfigException(
+                        "Node '%s' is not in 'members'. A node that joins later needs 'node.address'".formatted(id())));
+    }
+
+    private static Member member(Option option, String text) {
+        try {
+            return Member.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException("In the setting '%s': %s".formatted(option.key, e.getMessage()));
+        }
+    }
+
+    /** The address on which the node takes HTTP requests. */
+    String bind() {
+        return text(Option.HTTP_BIND).isEmpty() ? self().host() : text(Option.HTTP_BIND);
+    }
+
+    Listener.Limits limits() {
+        return new Listener.Limits(
+                count(Option.HTTP_THREADS), count(Option.MAX_CONNECTIONS), bytes(Option.MAX_BUFFERED));
+    }
+
     Settings catalog() {
         return new Settings(
                 list(Option.WAREHOUSE),
@@ -124,6 +173,11 @@ public final class NodeConfig {
         Matcher size = matching(option, SIZE, "a size with a unit, such as 512MB");
         int thousands = List.of("", "K", "M", "G").indexOf(size.group(2).toUpperCase(Locale.ROOT));
         return Long.parseLong(size.group(1)) << (10 * thousands);
+    }
+
+    Duration duration(Option option) {
+        Matcher time = matching(option, DURATION, "a time with a unit (ms, s, m or h), such as 30s");
+        return Duration.of(Long.parseLong(time.group(1)), requireNonNull(TIME_UNITS.get(time.group(2))));
     }
 
     private Matcher matching(Option option, Pattern format, String expected) {

@@ -19,6 +19,12 @@ enum Option {
     MAX_CHANGES("limits.changes", "4096"),
     MAX_CONNECTIONS("limits.connections", "20000"),
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
+    ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
+    STOP_DELAY("stop.delay", "500ms"),
+    BACKUP_DIR("backup.dir", ""),
+    INSECURE("insecure", "false"),
+    HTTP_BIND("http.bind", ""),
+    ALLOWED_HOSTS("http.allowed-hosts", ""),
     HTTP_THREADS("http.threads", String.valueOf(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
 
     final String key;

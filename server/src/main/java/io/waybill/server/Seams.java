@@ -1,6 +1,7 @@
 package io.waybill.server;
 
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.raft.RaftConfig;
 import java.time.InstantSource;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -13,7 +14,19 @@ import org.apache.iceberg.io.FileIO;
  * @param mayReach whether this node may send to the node with an id, over Raft and HTTP alike
  */
 public record Seams(
-        InstantSource clock, Predicate<String> mayReach, UnaryOperator<Ledger> ledger, UnaryOperator<FileIO> storage) {
+        InstantSource clock,
+        Predicate<String> mayReach,
+        UnaryOperator<Ledger> ledger,
+        UnaryOperator<FileIO> storage,
+        UnaryOperator<RaftConfig> raft) {
 
     public static final Seams NONE = new Seams(InstantSource.system(), _ -> true, ledger -> ledger, io -> io);
+
+    public Seams(
+            InstantSource clock,
+            Predicate<String> mayReach,
+            UnaryOperator<Ledger> ledger,
+            UnaryOperator<FileIO> storage) {
+        this(clock, mayReach, ledger, storage, raft -> raft);
+    }
 }

@@ -1,0 +1,38 @@
+package io.waybill.server;
+
+import io.waybill.ledger.raft.MarkStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the disk guard's progress marks in the warehouse, where losing a node's disk does not lose them. */
+record BlobMarks(FileIO storage, String warehouse) implements MarkStore {
+    @Override
+    public byte @Nullable [] read(String name) {
+        try (InputStream in = storage.newInputFile(location(name)).newStream()) {
+            return in.readAllBytes();
+        } catch (NotFoundException e) {
+            return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public void write(String name, byte[] mark) {
+        try (OutputStream out = storage.newOutputFile(location(name)).createOrOverwrite()) {
+            out.write(mark);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private String location(String name) {
+        return LocationUtil.stripTrailingSlash(warehouse) + "/_waybill/marks/" + name;
+    }
+}

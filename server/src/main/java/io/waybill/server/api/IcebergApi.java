@@ -1,0 +1,150 @@
+package io.waybill.server.api;
+
+import static io.waybill.catalog.Operation.APPEND;
+import static io.waybill.catalog.Operation.COMMIT_TABLE;
+import static io.waybill.catalog.Operation.COMMIT_TRANSACTION;
+import static io.waybill.catalog.Operation.CREATE_NAMESPACE;
+import static io.waybill.catalog.Operation.CREATE_TABLE;
+import static io.waybill.catalog.Operation.DROP_NAMESPACE;
+import static io.waybill.catalog.Operation.DROP_TABLE;
+import static io.waybill.catalog.Operation.LIST_NAMESPACES;
+import static io.waybill.catalog.Operation.LIST_TABLES;
+import static io.waybill.catalog.Operation.LOAD_CHANGES;
+import static io.waybill.catalog.Operation.LOAD_NAMESPACE;
+import static io.waybill.catalog.Operation.LOAD_TABLE;
+import static io.waybill.catalog.Operation.LOOK_UP_KEY;
+import static io.waybill.catalog.Operation.NAMESPACE_EXISTS;
+import static io.waybill.catalog.Operation.REGISTER_TABLE;
+import static io.waybill.catalog.Operation.RENAME_TABLE;
+import static io.waybill.catalog.Operation.TABLE_EXISTS;
+import static io.waybill.catalog.Operation.UNREGISTER_TABLE;
+import static io.waybill.catalog.Operation.UPDATE_NAMESPACE;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.Caller;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Headers;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Route;
+import io.waybill.server.http.Route.Access;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The Iceberg REST protocol and Waybill's additions to it, as requests to the catalog. */
+public final class IcebergApi {
+    private static final String NAMESPACE = "/v1/namespaces/{namespace}";
+    private static final String TABLE = NAMESPACE + "/tables/{table}";
+    private static final int MAX_CLIENT_LENGTH = 200;
+
+    private final Function<Request, Reply> catalog;
+    private final Supplier<UUID> spareKeys;
+    private final Map<String, String> clientProperties;
+    private final List<Route> endpoints = List.of(
+            route("GET /v1/namespaces", LIST_NAMESPACES),
+            route("POST /v1/namespaces", CREATE_NAMESPACE),
+            route("GET " + NAMESPACE, LOAD_NAMESPACE),
+            route("HEAD " + NAMESPACE, NAMESPACE_EXISTS),
+            route("DELETE " + NAMESPACE, DROP_NAMESPACE),
+            route("POST " + NAMESPACE + "/properties", UPDATE_NAMESPACE),
+            route("GET " + NAMESPACE + "/tables", LIST_TABLES),
+            route("POST " + NAMESPACE + "/tables", CREATE_TABLE),
+            route("POST " + NAMESPACE + "/register", REGISTER_TABLE),
+            route("GET " + TABLE, LOAD_TABLE),
+            route("HEAD " + TABLE, TABLE_EXISTS),
+            route("POST " + TABLE, COMMIT_TABLE),
+            route("DELETE " + TABLE, DROP_TABLE),
+            route("POST " + TABLE + "/append", APPEND),
+            route("GET " + TABLE + "/changes", LOAD_CHANGES),
+            route("POST " + TABLE + "/unregister", UNREGISTER_TABLE),
+            Route.of("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
+            route("POST /v1/tables/rename", RENAME_TABLE),
+            route("POST /v1/transactions/commit", COMMIT_TRANSACTION),
+            route("GET /v1/keys/{key}", LOOK_UP_KEY));
+
+    /** @param spareKeys mints a key from the ledger's time */
+    public IcebergApi(
+            Function<Request, Reply> catalog, Supplier<UUID> spareKeys, Map<String, String> clientProperties) {
+        this.catalog = catalog;
+        this.spareKeys = spareKeys;
+        this.clientProperties = clientProperties;
+    }
+
+    public List<Route> routes() {
+        List<Route> routes = new ArrayList<>(endpoints);
+        routes.add(Route.of("GET /v1/config", Access.READER, _ -> config()));
+        return routes;
+    }
+
+    private Reply config() {
+        ObjectNode config = JsonUtil.mapper().createObjectNode();
+        // Reports would be dropped, and a stock client sends one for every commit and scan.
+        ObjectNode defaults = config.putObject("defaults")
+                .put("rest-metrics-reporting-enabled", "false")
+                .put("header." + Headers.CLIENT, UUID.randomUUID().toString());
+        clientProperties.forEach(defaults::put);
+        config.putObject("overrides");
+        config.put("idempotency-key-lifetime", Ledger.KEY_LIFETIME.toString());
+        ArrayNode listed = config.putArray("endpoints");
+        endpoints.forEach(
+                route -> listed.add(route.method() + " " + route.path().replace("/v1/", "/v1/{prefix}/")));
+        return Reply.json(config).with("Cache-Control", "no-store");
+    }
+
+    private Route route(String endpoint, Operation operation) {
+        Access access = operation.mutates() ? Access.WRITER : Access.READER;
+        return Route.of(endpoint, access, call -> catalog.apply(request(operation, call)));
+    }
+
+    private Request request(Operation operation, Call call) {
+        Map<String, String> parameters = new HashMap<>(call.query());
+        String version = call.header("If-None-Match");
+        if (version != null) {
+            parameters.put("if-none-match", version);
+        }
+        // A path has one of these at most.
+        String name = call.variable("table") + call.variable("view") + call.variable("key");
+        return new Request(
+                operation, namespace(call.variable("namespace")), name, parameters, call.body(), caller(call));
+    }
+
+    private static Namespace namespace(String levels) {
+        if (levels.indexOf('\0') >= 0) {
+            throw new Rejection(Problem.BAD_REQUEST, "A namespace cannot hold the NUL character");
+        }
+        return levels.isEmpty() ? Namespace.empty() : Namespace.of(levels.split("\u001f", -1));
+    }
+
+    private Caller caller(Call call) {
+        String client = call.header(Headers.CLIENT, call.connection());
+        return new Caller(
+                call.principal(),
+                client.substring(0, Math.min(client.length(), MAX_CLIENT_LENGTH)),
+                call.header(Headers.KEY),
+                spareKeys.get(),
+                rebase(call.header(Headers.REBASE)));
+    }
+
+    private static @Nullable Boolean rebase(@Nullable String header) {
+        return switch (header == null ? "" : header.toLowerCase(Locale.ROOT)) {
+            case "" -> null;
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new Rejection(Problem.BAD_REQUEST, Headers.REBASE + " must be true or false");
+        };
+    }
+}

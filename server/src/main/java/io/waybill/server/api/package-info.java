@@ -1,0 +1,2 @@
+/** The routes that a node serves. */
+package io.waybill.server.api;

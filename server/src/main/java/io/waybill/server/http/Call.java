@@ -1,0 +1,62 @@
+package io.waybill.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.vertx.core.MultiMap;
+import io.waybill.protocol.Problem;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that has arrived whole.
+ *
+ * @param variables the decoded segments that the route's template names
+ * @param connection the sender's address and port
+ * @param certified whether the sender showed a certificate from the cluster's own authority
+ * @param principal the authenticated name, or empty
+ */
+public record Call(
+        Map<String, String> variables,
+        Map<String, String> query,
+        MultiMap headers,
+        byte[] body,
+        String connection,
+        boolean certified,
+        String principal) {
+
+    /** A segment of the path, or empty if the route has none of that name. */
+    public String variable(String name) {
+        return variables.getOrDefault(name, "");
+    }
+
+    public @Nullable String header(String name) {
+        return headers.get(name);
+    }
+
+    public String header(String name, String fallback) {
+        return Objects.requireNonNullElse(header(name), fallback);
+    }
+
+    public JsonNode json() {
+        try {
+            return JsonUtil.mapper().readTree(body);
+        } catch (IOException e) {
+            throw new Rejection(Problem.BAD_REQUEST, "The body is not valid JSON");
+        }
+    }
+
+    /** A string in the JSON body. */
+    public String field(String name) {
+        JsonNode value = json().path(name);
+        if (!value.isTextual()) {
+            throw new Rejection(Problem.BAD_REQUEST, "The body needs the string '%s'".formatted(name));
+        }
+        return value.asText();
+    }
+
+    public Call by(String principal) {
+        return new Call(variables, query, headers, body, connection, certified, principal);
+    }
+}

@@ -1,0 +1,183 @@
+package io.waybill.server.http;
+
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpHeaders;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
+import io.waybill.catalog.Reply;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Problem;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.CompletionException;
+import java.util.zip.GZIPInputStream;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One request on its way from the event loop to a virtual thread, and its reply on the way back. */
+final class Exchange {
+    private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+    private static final int MAX_BODY = 32 << 20;
+    /** A forwarded request holds a client's whole body and more. */
+    private static final int MAX_PEER_BODY = MAX_BODY + (1 << 20);
+
+    private final Context loop = Vertx.currentContext();
+    private final HttpServerRequest request;
+    private final Budget.Share share;
+    private final Gate gate;
+    private Buffer body = Buffer.buffer(0);
+
+    Exchange(HttpServerRequest request, Budget budget, Gate gate) {
+        this.request = request;
+        this.share = budget.new Share();
+        this.gate = gate;
+    }
+
+    void begin(Routes routes) {
+        orReject(() -> {
+            // Iceberg's Java client form-encodes names before 1.12, and in no version sends a bare + for a plus sign.
+            String client = request.getHeader("X-Client-Version");
+            boolean plusIsSpace = client != null && client.startsWith("Apache Iceberg");
+            receive(routes.match(request.method().name(), String.valueOf(request.path()), plusIsSpace));
+        });
+    }
+
+    private void receive(Routes.Match match) {
+        int limit = match.route().access() == Route.Access.PEER ? MAX_PEER_BODY : MAX_BODY;
+        String declared = request.getHeader(HttpHeaders.CONTENT_LENGTH);
+        checkSize(declared == null ? 0 : Long.parseLong(declared), limit);
+        if (expectsContinue()) {
+            request.response().writeContinue();
+        }
+        request.exceptionHandler(_ -> share.release())
+                .handler(chunk -> orReject(() -> {
+                    checkSize((long) body.length() + chunk.length(), limit);
+                    if (!share.grow(chunk.length())) {
+                        throw overloaded();
+                    }
+                    body.appendBuffer(chunk);
+                }))
+                .endHandler(_ -> orReject(() -> dispatch(match)));
+    }
+
+    private static void checkSize(long bytes, int limit) {
+        if (bytes > limit) {
+            throw new Rejection(Problem.TOO_LARGE, "A request's body may be %d MB at most".formatted(MAX_BODY >> 20));
+        }
+    }
+
+    private static Rejection overloaded() {
+        return new Rejection(Problem.OVERLOADED, "This node holds too many large messages (limits.buffered)");
+    }
+
+    private void dispatch(Routes.Match match) {
+        Route route = match.route();
+        Call call = new Call(
+                match.variables(),
+                Urls.parameters(request.query()),
+                request.headers(),
+                body.getBytes(),
+                request.remoteAddress().toString(),
+                route.access() == Route.Access.PEER && isCertified(),
+                "");
+        body = Buffer.buffer(0);
+        // The handler holds the body until it returns, even if the client hangs up.
+        request.exceptionHandler(null);
+        if (route.instant()) {
+            respond(answer(route, call));
+        } else {
+            Thread.startVirtualThread(() -> {
+                Reply reply = answer(route, call);
+                loop.runOnContext(_ -> respond(reply));
+            });
+        }
+    }
+
+    private boolean isCertified() {
+        try {
+            return request.isSSL() && request.connection().peerCertificates() != null;
+        } catch (SSLPeerUnverifiedException e) {
+            return false;
+        }
+    }
+
+    private Reply answer(Route route, Call call) {
+        try {
+            Reply reply = route.handler().apply(call.by(gate.admit(route, call)));
+            return reply.gzipped() && !acceptsGzip(call.header("Accept-Encoding", "")) ? inflated(reply) : reply;
+        } catch (IOException | RuntimeException | Error e) {
+            return failure(route, e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
+        }
+    }
+
+    private static Reply failure(Route route, Throwable cause) {
+        return switch (cause) {
+            case Rejection rejection -> rejection.reply();
+            case UnavailableException e -> Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
+            default -> {
+                LOG.error("{} {} failed", route.method(), route.path(), cause);
+                yield Reply.error(Problem.INTERNAL, "The node failed to handle the request; its log says why");
+            }
+        };
+    }
+
+    private static boolean acceptsGzip(String encodings) {
+        return encodings.contains("gzip")
+                && !(encodings.contains("q=0") && encodings.matches(".*gzip *; *q=0(\\.0*)? *(,.*)?"));
+    }
+
+    private static Reply inflated(Reply reply) throws IOException {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(reply.body()), 8192)) {
+            return new Reply(reply.status(), reply.headers(), in.readAllBytes(), false);
+        }
+    }
+
+    private void respond(Reply reply) {
+        // A load can be asked for again. The outcome of a change is never withheld.
+        boolean fits = share.grow(reply.body().length) || !request.method().equals(HttpMethod.GET);
+        send(request.response(), fits ? reply : overloaded().reply(), share::release);
+    }
+
+    /** The rest of a rejected body is read and dropped: a client that is still writing would not see the reply. */
+    private void orReject(Runnable step) {
+        try {
+            step.run();
+        } catch (Rejection rejection) {
+            if (!request.isEnded()) {
+                request.handler(null).endHandler(null);
+            }
+            body = Buffer.buffer(0);
+            share.release();
+            if (expectsContinue()) {
+                hangUp(request, rejection);
+            } else {
+                send(request.response(), rejection.reply(), () -> {});
+            }
+        }
+    }
+
+    private boolean expectsContinue() {
+        return request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true);
+    }
+
+    static void hangUp(HttpServerRequest request, Rejection rejection) {
+        request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
+        send(request.response(), rejection.reply(), request.connection()::close);
+    }
+
+    private static void send(HttpServerResponse response, Reply reply, Runnable afterwards) {
+        if (reply.body().length > 0) {
+            response.putHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+        }
+        if (reply.gzipped()) {
+            response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
+        }
+        reply.headers().forEach(response::putHeader);
+        response.setStatusCode(reply.status()).end(Buffer.buffer(reply.body())).onComplete(_ -> afterwards.run());
+    }
+}

@@ -1,0 +1,51 @@
+package io.waybill.server.http;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Reply;
+import io.waybill.protocol.Problem;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One endpoint.
+ *
+ * @param path a template, in which {@code {name}} stands for one segment
+ * @param handler may block, unless the route is {@code instant}
+ * @param instant runs on the event loop, so that a backlog of other work cannot delay it
+ */
+public record Route(String method, String path, Access access, Function<Call, Reply> handler, boolean instant) {
+    /** Who may call a route on a cluster with authentication. */
+    public enum Access {
+        ANYONE,
+        /** Any principal. */
+        READER,
+        /** Any principal, where a wrong refusal could make the client delete files that a commit made live. */
+        WRITER,
+        /** A principal with an admin grant on the whole catalog. */
+        ADMIN,
+        /** Another node. */
+        PEER
+    }
+
+    /** @param endpoint a method and a path, such as {@code GET /livez} */
+    public static Route of(String endpoint, Access access, Function<Call, Reply> handler) {
+        int space = endpoint.indexOf(' ');
+        return new Route(endpoint.substring(0, space), endpoint.substring(space + 1), access, handler, false);
+    }
+
+    /** An operator's endpoint, where an illegal argument is the caller's mistake and null means no content. */
+    public static Route admin(String endpoint, Function<Call, @Nullable JsonNode> handler) {
+        return of(endpoint, Access.ADMIN, call -> {
+            try {
+                JsonNode body = handler.apply(call);
+                return body == null ? Reply.noContent() : Reply.json(body);
+            } catch (IllegalArgumentException e) {
+                return Reply.error(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    public Route instantly() {
+        return new Route(method, path, access, handler, true);
+    }
+}

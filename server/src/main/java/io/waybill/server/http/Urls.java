@@ -1,0 +1,42 @@
+package io.waybill.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import io.waybill.protocol.Problem;
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the parts of a URL strictly, so that two different names never become one. */
+public final class Urls {
+    private Urls() {}
+
+    /** Reads a query or a form. */
+    public static Map<String, String> parameters(@Nullable String encoded) {
+        Map<String, String> parameters = new HashMap<>();
+        if (encoded != null) {
+            for (String pair : Splitter.on('&').omitEmptyStrings().split(encoded)) {
+                String[] parts = pair.split("=", 2);
+                parameters.put(decode(parts[0], true), parts.length == 1 ? "" : decode(parts[1], true));
+            }
+        }
+        return parameters;
+    }
+
+    /** Each character of {@code encoded} is one byte from the wire, so UTF-8 that was sent unescaped works too. */
+    static String decode(String encoded, boolean plusIsSpace) {
+        try {
+            String bytes = URLDecoder.decode(plusIsSpace ? encoded : encoded.replace("+", "%2B"), ISO_8859_1);
+            return UTF_8.newDecoder()
+                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
+                    .toString();
+        } catch (IllegalArgumentException | CharacterCodingException e) {
+            throw new Rejection(Problem.BAD_REQUEST, "The URL is not percent-encoded UTF-8");
+        }
+    }
+}

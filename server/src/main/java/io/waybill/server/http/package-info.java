@@ -1,0 +1,2 @@
+/** HTTP itself: listening, limits, and matching requests to routes. */
+package io.waybill.server.http;

@@ -1,0 +1,122 @@
+package io.waybill.server.routing;
+
+import io.vertx.core.Vertx;
+import io.waybill.server.routing.Pulse.State;
+import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This node's opinion of which nodes should own tables. A wrong opinion costs time, never a right answer. */
+public final class Liveness {
+    private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
+    private static final long TICK_MILLIS = 100;
+
+    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private final Map<String, Pulse> pulses = new HashMap<>();
+    private final String self;
+    private final Supplier<Map<String, URI>> members;
+    private final Links links;
+    private final Predicate<String> mayReach;
+    private volatile Set<String> live = Set.of();
+    private volatile State state = State.WAITING;
+    private volatile boolean leaving;
+
+    /**
+     * @param members each member's address by its id
+     * @param sync completes when this node has caught up with a leader
+     */
+    public Liveness(
+            String self,
+            Supplier<Map<String, URI>> members,
+            Supplier<CompletableFuture<Void>> sync,
+            Links links,
+            Predicate<String> mayReach) {
+        this.self = self;
+        this.members = members;
+        this.links = links;
+        this.mayReach = mayReach;
+        pulses.put(self, new Pulse(() -> sync.get().thenApply(_ -> State.SERVING), State.WAITING));
+    }
+
+    /** Ticks from now on, on an event loop, where a backlog of requests cannot hold it up. */
+    public void start(Vertx vertx) {
+        vertx.setTimer(TICK_MILLIS, _ -> {
+            start(vertx);
+            tick();
+        });
+    }
+
+    public Set<String> live() {
+        return live;
+    }
+
+    public boolean isServing() {
+        return state() == State.SERVING;
+    }
+
+    /** Gives this node's tables to the others for good. */
+    public void leave() {
+        leaving = true;
+    }
+
+    String self() {
+        return self;
+    }
+
+    State state() {
+        return leaving ? State.GONE : state;
+    }
+
+    boolean mayReach(String id) {
+        return mayReach.test(id);
+    }
+
+    @Nullable
+    Peer peer(String id) {
+        return peers.get(id);
+    }
+
+    private void tick() {
+        follow(members.get());
+        Map<String, State> states = new HashMap<>();
+        pulses.forEach((id, pulse) -> states.put(id, pulse.tick()));
+        state = states.getOrDefault(self, State.WAITING);
+        Set<String> judged = new TreeSet<>();
+        pulses.forEach((id, pulse) -> {
+            if (pulse.judge(states.containsValue(State.SERVING)) && !(leaving && id.equals(self))) {
+                judged.add(id);
+            }
+        });
+        if (!judged.equals(live)) {
+            LOG.info("Tables are now owned by {}", judged);
+            live = Set.copyOf(judged);
+        }
+        peers.forEach((id, peer) -> peer.setLive(judged.contains(id)));
+    }
+
+    private void follow(Map<String, URI> addresses) {
+        peers.forEach((id, peer) -> {
+            if (!peer.uri().equals(addresses.get(id))) {
+                peer.setLive(false);
+                peers.remove(id);
+                pulses.remove(id);
+            }
+        });
+        addresses.forEach((id, uri) -> {
+            if (!pulses.containsKey(id)) {
+                Peer peer = new Peer(uri, Wire.ROOT + self + "/" + id + "/", links, () -> mayReach(id));
+                peers.put(id, peer);
+                pulses.put(id, new Pulse(peer::ping, State.GONE));
+            }
+        });
+    }
+}

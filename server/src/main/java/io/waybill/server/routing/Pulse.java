@@ -1,0 +1,57 @@
+package io.waybill.server.routing;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Probes one node, once a tick. Patience is counted in ticks and not in time, so that a node that was itself paused
+ * does not wake to find everyone dead.
+ */
+final class Pulse {
+    /** Ticks for which a probe may go unanswered, and for which a node may lag behind others that serve. */
+    static final int PATIENCE = 4;
+
+    enum State {
+        /** It can read from the ledger. */
+        SERVING,
+        /** It runs, but has no leader or has not caught up. */
+        WAITING,
+        /** It is dead, frozen, cut off or stopping. */
+        GONE
+    }
+
+    private final Supplier<CompletableFuture<State>> probe;
+    private final State whenSilent;
+    private CompletableFuture<State> pending;
+    private State state;
+    private int silentTicks;
+    private int laggingTicks = PATIENCE;
+
+    Pulse(Supplier<CompletableFuture<State>> probe, State whenSilent) {
+        this.probe = probe;
+        this.whenSilent = whenSilent;
+        this.state = whenSilent;
+        this.pending = probe.get();
+    }
+
+    /** Returns the node's state. */
+    State tick() {
+        if (!pending.isDone() && ++silentTicks < PATIENCE) {
+            return state;
+        }
+        pending.cancel(false);
+        state = pending.isCompletedExceptionally() ? whenSilent : pending.join();
+        silentTicks = 0;
+        pending = probe.get();
+        return state;
+    }
+
+    /**
+     * Whether the node should own tables. During an election all nodes wait, and nothing is gained by moving any, so
+     * waiting counts against a node only while another serves.
+     */
+    boolean judge(boolean anotherServes) {
+        laggingTicks = state == State.SERVING || !anotherServes ? 0 : Math.min(laggingTicks + 1, PATIENCE);
+        return state != State.GONE && laggingTicks < PATIENCE;
+    }
+}

@@ -1,0 +1,95 @@
+package io.waybill.server.routing;
+
+import io.waybill.catalog.Caller;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests and replies between nodes. A reply travels inside a 200, so that a refusal of the forwarding itself can
+ * never reach a client as the outcome of its commit.
+ */
+final class Wire {
+    /** Holds the format's version: a node that does not know it answers 404, and so is not live to the sender. */
+    static final String ROOT = "/internal/v1/";
+
+    private Wire() {}
+
+    static byte[] pack(Request request) {
+        Caller caller = request.caller();
+        Packer out = new Packer().text(request.operation().name());
+        out.number(request.namespace().length());
+        for (String level : request.namespace().levels()) {
+            out.text(level);
+        }
+        pack(out.text(request.name()), request.parameters());
+        out.text(caller.principal()).text(caller.client());
+        pack(out, caller.key());
+        out.fixed(caller.spareKey().getMostSignificantBits());
+        out.fixed(caller.spareKey().getLeastSignificantBits());
+        pack(out, caller.rebase() == null ? null : caller.rebase().toString());
+        return out.raw(request.body()).pack();
+    }
+
+    static Request request(byte[] packed) {
+        Unpacker in = new Unpacker(packed);
+        Operation operation = Operation.valueOf(in.text());
+        String[] levels = new String[in.count()];
+        for (int i = 0; i < levels.length; i++) {
+            levels[i] = in.text();
+        }
+        String name = in.text();
+        Map<String, String> parameters = map(in);
+        Caller caller = new Caller(
+                in.text(),
+                in.text(),
+                in.flag() ? in.text() : null,
+                new UUID(in.fixed(), in.fixed()),
+                in.flag() ? Boolean.valueOf(in.text()) : null);
+        return new Request(operation, Namespace.of(levels), name, parameters, in.rest(), caller);
+    }
+
+    static Reply pack(Reply reply) {
+        Packer out = new Packer().number(reply.status()).flag(reply.gzipped());
+        pack(out, reply.headers());
+        return new Reply(
+                200,
+                Map.of("Content-Type", "application/octet-stream"),
+                out.raw(reply.body()).pack(),
+                false);
+    }
+
+    static Reply reply(byte[] packed) {
+        Unpacker in = new Unpacker(packed);
+        int status = in.count();
+        boolean gzipped = in.flag();
+        return new Reply(status, map(in), in.rest(), gzipped);
+    }
+
+    private static void pack(Packer out, @Nullable String text) {
+        out.flag(text != null);
+        if (text != null) {
+            out.text(text);
+        }
+    }
+
+    private static void pack(Packer out, Map<String, String> map) {
+        out.number(map.size());
+        map.forEach((key, value) -> out.text(key).text(value));
+    }
+
+    private static Map<String, String> map(Unpacker in) {
+        Map<String, String> map = new HashMap<>();
+        for (int left = in.count(); left > 0; left--) {
+            map.put(in.text(), in.text());
+        }
+        return map;
+    }
+}

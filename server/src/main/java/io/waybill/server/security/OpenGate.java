@@ -1,0 +1,55 @@
+package io.waybill.server.security;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.net.InetAddresses;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Gate;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Route;
+import java.util.Collection;
+import java.util.Locale;
+import java.util.Set;
+
+/** Admits everyone to a cluster without authentication, except other sites' pages in the user's browser. */
+public final class OpenGate implements Gate {
+    private final Set<String> hosts;
+
+    /** @param hosts the names under which this node may be called, apart from localhost and IP addresses */
+    public OpenGate(Collection<String> hosts) {
+        this.hosts = hosts.stream().map(host -> host.toLowerCase(Locale.ROOT)).collect(toUnmodifiableSet());
+    }
+
+    @Override
+    public String admit(Route route, Call call) {
+        // A site can point its own name at this address, and then its pages count as the same origin.
+        String host = call.header("Host", "localhost");
+        if (!isOurs(host)) {
+            throw refusal("requests for the host '%s' unless http.allowed-hosts names it".formatted(host));
+        }
+        String origin = call.header("Origin");
+        if (origin != null && !origin.endsWith("://" + host)) {
+            throw refusal("requests from other sites' pages");
+        }
+        // Old browsers post forms without an Origin, and this is the only kind of form that can spell JSON.
+        if (call.body().length > 0 && call.header("Content-Type", "").startsWith("text/plain")) {
+            throw refusal("text/plain; send application/json");
+        }
+        return "";
+    }
+
+    private boolean isOurs(String hostAndPort) {
+        try {
+            String host = HostAndPort.fromString(hostAndPort).getHost().toLowerCase(Locale.ROOT);
+            return host.equals("localhost") || hosts.contains(host) || InetAddresses.isInetAddress(host);
+        } catch (IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private static Rejection refusal(String what) {
+        return new Rejection(Problem.FORBIDDEN, "A cluster without authentication refuses " + what);
+    }
+}

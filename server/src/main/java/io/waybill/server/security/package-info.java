@@ -1,0 +1,2 @@
+/** Who may call a node, and what they may do. */
+package io.waybill.server.security;

@@ -1,0 +1,95 @@
+package io.waybill.server;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.protocol.Keys;
+import io.waybill.server.api.IcebergApi;
+import io.waybill.server.http.Listener;
+import io.waybill.server.http.Route;
+import io.waybill.server.routing.Links;
+import io.waybill.server.routing.Liveness;
+import io.waybill.server.routing.Router;
+import io.waybill.server.security.OpenGate;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
+
+/** A node's HTTP and routing, in front of a catalog and a ledger that do as the test says. */
+final class FakeNode implements AutoCloseable {
+    static final Listener.Limits ROOMY = new Listener.Limits(1, 1000, 1 << 30);
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    final BlockingQueue<Request> served = new LinkedBlockingQueue<>();
+    final Liveness liveness;
+    final URI uri;
+    volatile Function<Request, Reply> catalog;
+    volatile boolean hasLeader = true;
+
+    private final Vertx vertx = Vertx.vertx(new VertxOptions().setEventLoopPoolSize(1));
+    private final CountDownLatch thaw = new CountDownLatch(1);
+
+    FakeNode(String id, Map<String, URI> members, Listener.Limits limits) {
+        catalog = _ -> Reply.noContent().with("Node", id);
+        liveness = new Liveness(
+                id,
+                () -> Map.copyOf(members),
+                () -> hasLeader ? CompletableFuture.completedFuture(null) : new CompletableFuture<>(),
+                new Links(vertx, new HttpClientOptions(), limits.threads()),
+                _ -> true);
+        Router router = new Router(liveness, request -> request.name().isEmpty() ? null : request.table(), request -> {
+            served.add(request);
+            return catalog.apply(request);
+        });
+        List<Route> routes = new ArrayList<>(router.routes());
+        routes.addAll(new IcebergApi(
+                        router::route,
+                        () -> Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current()),
+                        Map.of("s3.endpoint", "http://127.0.0.1:1"))
+                .routes());
+        int port = new Listener(routes, new OpenGate(List.of()), limits)
+                .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));
+        uri = URI.create("http://127.0.0.1:" + port);
+        members.put(id, uri);
+        liveness.start(vertx);
+    }
+
+    CompletableFuture<HttpResponse<byte[]>> start(String method, String path, byte[] body, String... headers) {
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create(uri + path)).method(method, BodyPublishers.ofByteArray(body));
+        return HTTP.sendAsync(
+                (headers.length == 0 ? request : request.headers(headers)).build(), BodyHandlers.ofByteArray());
+    }
+
+    HttpResponse<byte[]> get(String path, String... headers) {
+        return start("GET", path, new byte[0], headers).join();
+    }
+
+    /** Keeps its connections open and answers nothing, like a stopped process. */
+    void freeze() {
+        vertx.runOnContext(_ -> Uninterruptibles.awaitUninterruptibly(thaw));
+    }
+
+    @Override
+    public void close() {
+        thaw.countDown();
+        vertx.close().await();
+    }
+}

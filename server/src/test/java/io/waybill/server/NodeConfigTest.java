@@ -1,0 +1,67 @@
+package io.waybill.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.ledger.raft.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeConfigTest {
+    @TempDir
+    Path dir;
+
+    @Test
+    void readsAFileAsWindowsSavesIt() throws IOException {
+        NodeConfig config = load(
+                "\uFEFFnode.id = n2 \r\nmembers=n1=a:1:2, n2=b:3:4,\r\nwarehouse=s3://é\t\r\ncache.size=2 gb\r\n",
+                Map.of());
+
+        assertThat(config.self()).isEqualTo(new Member("n2", "b", 3, 4));
+        assertThat(config.catalog().warehouses()).containsExactly("s3://é");
+        assertThat(config.catalog().cacheBytes()).isEqualTo(2L << 30);
+        assertThat(config.catalog().checkDataFiles()).isTrue();
+    }
+
+    @Test
+    void variablesOverrideTheFile() throws IOException {
+        NodeConfig config = load(
+                "node.id=n1",
+                Map.of(
+                        "WAYBILL_NODE_ID", "n3",
+                        "WAYBILL_RAFT_ELECTION_TIMEOUT", "2s",
+                        "WAYBILL_STORAGE_S3_ACCESS__KEY__ID", "key",
+                        "WAYBILL_SERVICE_HOST", "set by Kubernetes"));
+
+        assertThat(config.id()).isEqualTo("n3");
+        assertThat(config.duration(Option.ELECTION_TIMEOUT)).isEqualTo(Duration.ofSeconds(2));
+        assertThat(config.storage()).isEqualTo(Map.of("s3.access-key-id", "key"));
+    }
+
+    @Test
+    void aMisspelledKeyGetsASuggestionAndItsValueIsNotShown() {
+        assertThatThrownBy(() -> load("check.datafiles=hunter2", Map.of()))
+                .hasMessage("Unknown setting 'check.datafiles'. Did you mean 'check-data-files'?");
+        assertThatThrownBy(() -> load("", Map.of("WAYBILL_WAREHOSE", "x"))).hasMessageContaining("'warehouse'");
+    }
+
+    @Test
+    void aBadValueNamesItsKey() {
+        assertThatThrownBy(new NodeConfig(Map.of())::id).hasMessageContaining("'node.id' is required");
+        assertThatThrownBy(new NodeConfig(Map.of("limits.buffered", "12"))::limits)
+                .hasMessageContaining("'limits.buffered' must be a size with a unit");
+        assertThatThrownBy(new NodeConfig(Map.of("node.id", "n1", "members", "n1=host:1"))::self)
+                .hasMessageContainingAll("'members'", "id=host:httpPort:raftPort");
+        assertThatThrownBy(new NodeConfig(Map.of("node.id", "n2", "members", "n1=host:1:2"))::self)
+                .hasMessageContaining("node.address");
+    }
+
+    private NodeConfig load(String text, Map<String, String> environment) throws IOException {
+        return NodeConfig.load(Files.writeString(dir.resolve("node.properties"), text), environment);
+    }
+}

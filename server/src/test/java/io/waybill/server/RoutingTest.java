@@ -1,0 +1,133 @@
+package io.waybill.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.protocol.Ownership;
+import io.waybill.protocol.Problem;
+import java.net.URI;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class RoutingTest {
+    private static final Set<String> ALL = Set.of("a", "b", "c");
+    /** A table that b owns, and that c owns when b is gone. */
+    private static final String TABLE = IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> TableIdentifier.of("db", "t" + i))
+            .filter(table -> Ownership.ownerOf(table, ALL).equals("b"))
+            .filter(table -> Ownership.ownerOf(table, Set.of("a", "c")).equals("c"))
+            .map(table -> "/v1/namespaces/db/tables/" + table.name())
+            .findFirst()
+            .orElseThrow();
+
+    private final Map<String, URI> members = new ConcurrentHashMap<>();
+    private final FakeNode a = new FakeNode("a", members, FakeNode.ROOMY);
+    private final FakeNode b = new FakeNode("b", members, FakeNode.ROOMY);
+    private final FakeNode c = new FakeNode("c", members, FakeNode.ROOMY);
+    private final CompletableFuture<Reply> later = new CompletableFuture<>();
+
+    @BeforeEach
+    void meet() {
+        await().until(() -> a.liveness.live().equals(ALL));
+    }
+
+    @AfterEach
+    void stop() {
+        later.complete(Reply.noContent());
+        List.of(a, b, c).forEach(FakeNode::close);
+    }
+
+    @Test
+    void theOwnerGetsTheWholeRequestAndTheClientItsWholeReply() {
+        b.catalog = _ -> Reply.error(Problem.CONFLICT, "stale").with("Waybill-Replayed", true);
+        byte[] body = new byte[32 << 20];
+
+        HttpResponse<byte[]> reply = a.start(
+                        "POST", TABLE + "?x=1", body, "Idempotency-Key", "K", "Waybill-Rebase", "false")
+                .join();
+
+        Request request = b.served.remove();
+        assertThat(request.body().length).isEqualTo(body.length);
+        assertThat(request.parameters()).isEqualTo(Map.of("x", "1"));
+        assertThat(request.caller().key()).isEqualTo("K");
+        assertThat(request.caller().rebase()).isFalse();
+        assertThat(reply.statusCode()).isEqualTo(409);
+        assertThat(reply.headers().firstValue("Waybill-Replayed")).hasValue("true");
+    }
+
+    @Test
+    void aRequestWaitsAsLongAsItsOwnerLives() throws InterruptedException {
+        var reply = held();
+        Thread.sleep(1500);
+        later.complete(Reply.noContent().with("Node", "b"));
+        assertThat(servedBy(reply.join())).isEqualTo("b");
+    }
+
+    @Test
+    void aDeadOwnersRequestIsDrivenAgain() throws InterruptedException {
+        assertDrivenAgain(FakeNode::close);
+    }
+
+    @Test
+    void aFrozenOwnersRequestIsDrivenAgain() throws InterruptedException {
+        assertDrivenAgain(FakeNode::freeze);
+    }
+
+    @Test
+    void anOwnerWithoutALeaderLosesItsRequests() throws InterruptedException {
+        assertDrivenAgain(node -> node.hasLeader = false);
+        await().until(() -> !b.liveness.live().contains("b"));
+        assertThat(servedBy(b.get(TABLE))).isEqualTo("c");
+    }
+
+    @Test
+    void aStoppingOwnerLosesItsRequests() throws InterruptedException {
+        assertDrivenAgain(node -> node.liveness.leave());
+    }
+
+    @Test
+    void anElectionMovesNoTable() {
+        List.of(a, b, c).forEach(node -> node.hasLeader = false);
+        await().until(() -> !a.liveness.isServing() && !b.liveness.isServing() && !c.liveness.isServing());
+        await().during(Duration.ofSeconds(1)).until(() -> a.liveness.live().equals(ALL));
+    }
+
+    @Test
+    void anotherNodeAtTheOwnersAddressIsNotLive() {
+        members.put("b", c.uri);
+        await().during(Duration.ofMillis(500)).until(() -> a.liveness.live().equals(Set.of("a", "c")));
+    }
+
+    private void assertDrivenAgain(Consumer<FakeNode> fault) throws InterruptedException {
+        var reply = held();
+        Request first = b.served.take();
+        fault.accept(b);
+
+        assertThat(servedBy(reply.join())).isEqualTo("c");
+        assertThat(c.served.remove().caller()).isEqualTo(first.caller());
+    }
+
+    private CompletableFuture<HttpResponse<byte[]>> held() {
+        b.catalog = _ -> later.join();
+        return a.start("POST", TABLE, new byte[1]);
+    }
+
+    private static String servedBy(HttpResponse<byte[]> reply) {
+        return reply.headers().firstValue("Node").orElseThrow();
+    }
+}
