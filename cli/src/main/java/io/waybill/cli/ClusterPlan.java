@@ -3,6 +3,8 @@ package io.waybill.cli;
 import static java.util.stream.Collectors.joining;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.waybill.blob.BlobMain;
+import io.waybill.blob.BlobService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -118,16 +120,8 @@ public final class ClusterPlan {
         Path data = dir.resolve("blob");
         int port = ports().blob();
         List<String> arguments = List.of("--dir", data.toString(), "--port", Integer.toString(port));
-        JavaProcess process = JavaProcess.of(data, tethered, List.of("-Xmx1g"), blobMain(), arguments);
+        JavaProcess process = JavaProcess.of(data, tethered, List.of("-Xmx1g"), BlobMain.class, arguments);
         return new LocalService(data, List.of(port), "/_control", process);
-    }
-
-    private static Class<?> blobMain() {
-        try {
-            return Class.forName("io.waybill.blob.BlobMain");
-        } catch (ClassNotFoundException e) {
-            throw new Failure("The blob service is not built.", e);
-        }
     }
 
     LocalService node(int number) {
@@ -168,9 +162,7 @@ public final class ClusterPlan {
     }
 
     Map<String, String> storageProperties() {
-        return Map.of(
-                "s3.endpoint",
-                URI.create("http://" + Ports.HOST + ":" + ports().blob()).toString());
+        return BlobService.clientProperties(URI.create("http://" + Ports.HOST + ":" + ports().blob()));
     }
 
     Map<String, String> clientProperties() {
