@@ -2,12 +2,13 @@ package io.waybill.harness;
 
 import io.waybill.cli.Main;
 import io.waybill.harness.demo.DemoCommand;
+import io.waybill.harness.faults.FaultsCommand;
 
 /** What {@code ./waybill} runs in a checkout: the product's commands, and those that put it to the test. */
 public final class HarnessMain {
     private HarnessMain() {}
 
     public static void main(String[] args) {
-        Main.run(args, DemoCommand.class);
+        Main.run(args, DemoCommand.class, FaultsCommand.class);
     }
 }

@@ -1,0 +1,86 @@
+package io.waybill.harness.faults;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.Failure;
+import io.waybill.cli.LocalCluster;
+import io.waybill.harness.faults.check.Checker;
+import io.waybill.harness.faults.check.LoadCheck;
+import io.waybill.harness.faults.history.Answer;
+import io.waybill.harness.faults.history.History;
+import io.waybill.harness.faults.history.Message;
+import io.waybill.harness.faults.history.Promise;
+import io.waybill.harness.faults.history.Violation;
+import io.waybill.harness.faults.load.Load;
+import io.waybill.harness.faults.nemesis.Fault;
+import io.waybill.harness.faults.nemesis.Stage;
+import io.waybill.harness.faults.wire.Network;
+import io.waybill.harness.faults.wire.Proxy;
+import io.waybill.harness.faults.wire.Tap;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** One run: load, faults, a last round of retries, and the check. */
+record FaultRun(long seed, int rate, PrintWriter progress) {
+    Report inflict(LocalCluster cluster, List<Fault> faults) {
+        return run(cluster.uris(), faults.size(), (network, history) -> {
+            Stage stage = new Stage(cluster, network, history, seed);
+            stage.awaitRecovery();
+            for (int i = 0; i < faults.size(); i++) {
+                progress.printf(
+                        "%tT  %6.1f s  fault %d of %d: %s%n",
+                        LocalTime.now(ZoneId.systemDefault()),
+                        History.now() / 1e6,
+                        i + 1,
+                        faults.size(),
+                        faults.get(i));
+                faults.get(i).inflict(stage);
+                stage.awaitRecovery();
+            }
+        });
+    }
+
+    /** For a cluster whose faults come from elsewhere. They must be over by the end. */
+    Report watch(List<URI> nodes, Duration time) {
+        return run(nodes, (int) time.toSeconds() / 5, (_, _) -> sleepUninterruptibly(time));
+    }
+
+    private Report run(List<URI> nodes, int faultCount, BiConsumer<Network, History> faults) {
+        History history = new History();
+        try (Tap tap = new Tap(history)) {
+            Network network = new Network(tap, nodes, seed);
+            try (Proxy proxy = new Proxy(network)) {
+                Load load = new Load(network, proxy, history, seed, rate);
+                try {
+                    faults.accept(network, history);
+                } catch (Failure e) {
+                    progress.println(e.getMessage());
+                    history.violations().add(Promise.RECOVERS.broken("%s", e.getMessage()));
+                }
+                progress.println("Repeating the requests in doubt, and reading the tables.");
+                load.stop();
+                network.finish();
+                List<Violation> violations = Checker.check(history, load.readTables(proxy));
+                LoadCheck.check(history, Load.WRITERS, faultCount, violations::add);
+                compareReplicas(network, violations::add);
+                return new Report(history, violations, load.failures());
+            }
+        }
+    }
+
+    private static void compareReplicas(Network network, Consumer<Violation> found) {
+        Answer answer = network.settle(Message.of("GET", "/v1/admin/hashes"));
+        JsonNode hashes = answer.json();
+        if (hashes.size() != network.nodes().size()
+                || hashes.valueStream().distinct().count() != 1) {
+            found.accept(Promise.REPLICAS_AGREE.broken("%s", answer.text()));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package io.waybill.harness.faults;
+
+import com.google.common.io.MoreFiles;
+import io.waybill.cli.LocalCluster;
+import io.waybill.harness.faults.failover.FailoverCommand;
+import io.waybill.harness.faults.nemesis.Fault;
+import io.waybill.harness.faults.node.FaultyNode;
+import io.waybill.harness.faults.node.PlantedBug;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "faults",
+        subcommands = FailoverCommand.class,
+        showDefaultValues = true,
+        description = "Breaks a cluster under load and checks every promise. Exits 0 only if all held.")
+public final class FaultsCommand implements Callable<Integer> {
+    @Option(names = "--seed", description = "Draws the faults, their victims and the operations.")
+    long seed = 1;
+
+    @Option(names = "--faults", description = "How many faults to inflict.")
+    int faults = Fault.values().length;
+
+    @Option(names = "--nodes", description = "How many voters: 3 or 5.")
+    int nodes = 3;
+
+    @Option(names = "--rate", description = "Operations a second, of which about 60%% are changes.")
+    int rate = 100;
+
+    @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "The kinds of fault to draw from.")
+    List<Fault> kinds = List.of(Fault.values());
+
+    @Option(names = "--plant", description = "Starts the nodes with a bug: ${COMPLETION-CANDIDATES}.")
+    PlantedBug bug = PlantedBug.NONE;
+
+    @Option(names = "--uri", split = ",", description = "Every node of a running cluster, to load and check only.")
+    List<URI> uris = List.of();
+
+    @Option(names = "--seconds", description = "How long to load the cluster at --uri.")
+    int seconds = 60;
+
+    @Option(names = "--dir", description = "Where the data, the logs and a failed run's history are kept.")
+    @Nullable
+    Path parent;
+
+    @Override
+    public Integer call() throws IOException {
+        Path dir = parent == null
+                ? Files.createTempDirectory("waybill-faults-")
+                : Files.createTempDirectory(Files.createDirectories(parent), "seed" + seed + "-");
+        FaultRun run = new FaultRun(seed, rate, new PrintWriter(System.out, true, System.out.charset()));
+        Report report;
+        if (uris.isEmpty()) {
+            try (LocalCluster cluster = FaultyNode.plan(dir, bug).nodes(nodes).start()) {
+                report = run.inflict(cluster, Fault.deal(kinds, faults, seed));
+            }
+        } else {
+            report = run.watch(uris, Duration.ofSeconds(seconds));
+        }
+        System.out.println(report);
+        if (report.violations().isEmpty()) {
+            MoreFiles.deleteRecursively(dir);
+            return 0;
+        }
+        report.save(dir.resolve("history.jsonl"));
+        System.out.println("The history and the logs are in " + dir + ".");
+        return 1;
+    }
+}

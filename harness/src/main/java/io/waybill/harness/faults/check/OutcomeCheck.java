@@ -1,0 +1,98 @@
+package io.waybill.harness.faults.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.waybill.harness.faults.history.Call;
+import io.waybill.harness.faults.history.Call.Kind;
+import io.waybill.harness.faults.history.Call.Part;
+import io.waybill.harness.faults.history.Promise;
+import io.waybill.harness.faults.history.Violation;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Checks that each request has one outcome, and that the outcome is the truth. */
+final class OutcomeCheck {
+    private final Map<String, List<Call>> copies;
+    private final SetMultimap<String, String> requestsByPayload = HashMultimap.create();
+    private final Lineage lineage;
+    private final FinalState state;
+    private final Consumer<Violation> found;
+
+    OutcomeCheck(Collection<Call> calls, Lineage lineage, FinalState state, Consumer<Violation> found) {
+        this.copies = calls.stream()
+                .filter(call -> call.kind() != Kind.LOAD)
+                .sorted(Comparator.comparingLong(Call::ended))
+                .collect(groupingBy(Call::request));
+        calls.forEach(call -> call.parts().forEach(part -> requestsByPayload.put(part.payload(), call.request())));
+        this.lineage = lineage;
+        this.state = state;
+        this.found = found;
+    }
+
+    void check() {
+        for (List<Call> calls : copies.values()) {
+            List<Call> settled = calls.stream().filter(Call::settled).toList();
+            if (!settled.isEmpty()) {
+                Call first = settled.getFirst();
+                settled.forEach(later -> compare(first, later));
+                checkKeyAge(first);
+                first.parts().forEach(part -> checkRefusal(first, part));
+            }
+        }
+    }
+
+    private void compare(Call first, Call later) {
+        boolean same = later.kind() == Kind.LOOK_UP ? sameAccount(first, later) : sameReply(first, later);
+        if (!same) {
+            found.accept(Promise.SAME_OUTCOME.broken("first %s, then %s", first, later));
+        }
+    }
+
+    private boolean sameReply(Call first, Call later) {
+        String location = first.result().metadataLocation();
+        // The body may show the current table only once the original's metadata file is gone.
+        return first.result().status() == later.result().status()
+                && Objects.equals(first.result().snapshotId(), later.result().snapshotId())
+                && (location == null
+                        || location.equals(later.result().metadataLocation())
+                        || !state.fileExists().test(location));
+    }
+
+    private static boolean sameAccount(Call first, Call lookUp) {
+        return first.succeeded()
+                ? lookUp.succeeded()
+                        && Objects.equals(
+                                first.result().snapshotId(), lookUp.result().snapshotId())
+                : !lookUp.result().error().equals("unseen")
+                        && first.result().status() == lookUp.result().status();
+    }
+
+    private void checkKeyAge(Call call) {
+        String error = call.result().error();
+        boolean refusedForAge = error.contains("KeyExpired") || error.contains("future");
+        if (refusedForAge != (call.keyAgeHours() >= 24)) {
+            found.accept(Promise.KEY_LIFETIME.broken("%s", call));
+        }
+    }
+
+    private void checkRefusal(Call call, Part part) {
+        Collection<String> attempts = requestsByPayload.get(part.payload());
+        // A client that rebuilds keeps its snapshot id, so the snapshot may be another attempt's.
+        if (call.refused() && lineage.landed(part) != null && attempts.stream().allMatch(this::wasRefused)) {
+            found.accept(Promise.REFUSAL_IS_FINAL.broken("%s landed as %s", call, lineage.landed(part)));
+        }
+        if (call.result().error().contains("AlreadyCommitted") && attempts.size() == 1) {
+            found.accept(Promise.SAME_OUTCOME.broken("a request collided with itself: %s", call));
+        }
+    }
+
+    private boolean wasRefused(String request) {
+        return copies.getOrDefault(request, List.of()).stream().anyMatch(Call::refused);
+    }
+}

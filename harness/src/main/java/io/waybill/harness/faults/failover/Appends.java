@@ -1,0 +1,66 @@
+package io.waybill.harness.faults.failover;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.waybill.cli.Failure;
+import io.waybill.harness.faults.history.Answer;
+import io.waybill.harness.faults.history.Message;
+import io.waybill.harness.faults.wire.Network;
+import java.net.URI;
+import java.util.UUID;
+
+/** The cheapest commits that a client can make, so that the time measured is the catalog's. */
+final class Appends {
+    private static final String TABLES = "/v1/namespaces/failover/tables";
+
+    private final Network network;
+    private final String warehouse;
+    private final Multiset<Integer> acknowledged = ConcurrentHashMultiset.create();
+
+    Appends(Network network, String warehouse, int tables) {
+        this.network = network;
+        this.warehouse = warehouse;
+        require(Message.post("/v1/namespaces", "{\"namespace\": [\"failover\"]}")
+                .keyed());
+        for (int table = 0; table < tables; table++) {
+            require(Message.post(TABLES, """
+                    {"name": "t%d", "schema": {"type": "struct", "fields": [
+                      {"id": 1, "name": "row", "type": "long", "required": true}]}}""".formatted(table)).keyed());
+        }
+    }
+
+    /** Sends one append to a node, and then to any, until it is acknowledged or a minute has passed. */
+    void append(int table, URI first) {
+        Message message = Message.post(TABLES + "/t" + table + "/append", """
+                {"data-files": [{"spec-id": 0, "content": "data", "file-path": "%s/%s.parquet", "file-format": "parquet",
+                  "partition": [], "file-size-in-bytes": 1, "record-count": 1}]}""".formatted(warehouse, UUID.randomUUID()))
+                .keyed();
+        if (network.send(first, message).succeeded() || network.settle(message).succeeded()) {
+            acknowledged.add(table);
+        }
+    }
+
+    /** Fails unless exactly this many were acknowledged, and each is in its table once. */
+    void verify(long sent) {
+        if (acknowledged.size() != sent) {
+            throw new Failure("Only " + acknowledged.size() + " of " + sent + " appends were acknowledged.");
+        }
+        acknowledged.forEachEntry((table, count) -> {
+            long rows = require(Message.of("GET", TABLES + "/t" + table + "?snapshots=refs"))
+                    .json()
+                    .at("/metadata/snapshots/0/summary/total-records")
+                    .asLong();
+            if (rows != count) {
+                throw new Failure("Table t" + table + " has " + rows + " rows after " + count + " appends.");
+            }
+        });
+    }
+
+    private Answer require(Message message) {
+        Answer answer = network.settle(message);
+        if (!answer.succeeded()) {
+            throw new Failure(message.name() + " failed: " + answer.text());
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,2 @@
+/** Measures how long clients wait when a node fails. */
+package io.waybill.harness.faults.failover;

@@ -1,0 +1,4 @@
+package io.waybill.harness.faults.history;
+
+/** A broken promise, and what shows it. */
+public record Violation(Promise promise, String evidence) {}

@@ -1,0 +1,2 @@
+/** What clients sent and got back during a fault run. */
+package io.waybill.harness.faults.history;

@@ -1,0 +1,131 @@
+package io.waybill.harness.faults.nemesis;
+
+import io.waybill.cli.Await;
+import io.waybill.cli.Failure;
+import io.waybill.cli.LocalService;
+import io.waybill.harness.faults.history.Message;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Disks that forget, fill up or go bad. */
+final class DiskFaults {
+    /** What a node comes back with in place of its own disk. */
+    enum Loss {
+        EMPTY,
+        STOPPED_COPY,
+        LIVE_COPY
+    }
+
+    private DiskFaults() {}
+
+    static void forget(Stage stage, Loss loss) {
+        LocalService node = stage.victim();
+        copyDisk(stage, node, loss);
+        stage.linger();
+        comeBack(node, loss);
+    }
+
+    /**
+     * A bare majority acknowledges commits. Then one of it forgets them, and finds itself alone with the nodes that
+     * never had them. Together they are a majority too, which must not go on.
+     */
+    static void forgetAsOnlyWitness(Stage stage, Loss loss) {
+        List<LocalService> lagging = stage.minority();
+        List<LocalService> others = stage.except(lagging);
+        LocalService witness = others.remove(stage.random.nextInt(others.size()));
+        copyDisk(stage, witness, loss);
+        stage.split(lagging);
+        stage.awaitCommit(witness);
+        stage.linger(2500, 3500);
+        witness.kill();
+        stage.split(others);
+        comeBack(witness, loss);
+        stage.require(
+                witness,
+                "listen",
+                () -> stage.network
+                                .send(witness.uri(), Message.of("GET", "/readyz"))
+                                .status()
+                        != 0);
+        stage.withoutMajority(others, () -> stage.linger(4000, 5000));
+        stage.heal();
+    }
+
+    /** A limit on file size makes writes fail as on a full disk, and needs no privileges. It spares the node's output. */
+    static void fill(Stage stage) {
+        LocalService node = stage.victim();
+        long limit = node.process().log().toFile().length() + 32_768;
+        run("prlimit", "--pid", node.process().pid(), "--fsize=" + limit);
+        if (!Await.until(Duration.ofSeconds(60), () -> !node.isRunning())) {
+            throw new Failure(
+                    node + " did not halt on a full disk." + node.process().logTail());
+        }
+        node.start();
+    }
+
+    /** The node may halt or mend itself, as long as it serves nothing wrong. Then it gets a new disk. */
+    static void corrupt(Stage stage) {
+        LocalService node = stage.victim();
+        node.kill();
+        try (Stream<Path> files = Files.walk(node.data())) {
+            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
+                if (stage.random.nextInt(3) == 0) {
+                    flipByte(file, stage.random.nextDouble());
+                }
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        node.start();
+        Await.until(Duration.ofSeconds(20), () -> !node.isRunning() || node.isReady());
+        stage.linger();
+        comeBack(node, Loss.EMPTY);
+    }
+
+    private static void flipByte(Path path, double where) throws IOException {
+        try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+            long position = (long) (where * file.length());
+            file.seek(position);
+            int old = file.read();
+            file.seek(position);
+            file.write(~old);
+        }
+    }
+
+    private static void copyDisk(Stage stage, LocalService node, Loss loss) {
+        if (loss == Loss.STOPPED_COPY) {
+            node.stop();
+        }
+        if (loss != Loss.EMPTY) {
+            run("cp", "-R", node.data(), node.data() + ".old");
+        }
+        node.start();
+        stage.awaitRecovery();
+    }
+
+    private static void comeBack(LocalService node, Loss loss) {
+        node.wipe();
+        if (loss != Loss.EMPTY) {
+            run("mv", node.data() + ".old", node.data());
+        }
+        node.start();
+    }
+
+    /** The exit status is ignored, since files vanish from under a live copy. */
+    private static void run(Object... command) {
+        try {
+            new ProcessBuilder(Stream.of(command).map(String::valueOf).toList())
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

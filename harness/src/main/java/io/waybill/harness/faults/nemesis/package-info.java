@@ -1,0 +1,2 @@
+/** The faults, and the means to inflict them on a local cluster. */
+package io.waybill.harness.faults.nemesis;

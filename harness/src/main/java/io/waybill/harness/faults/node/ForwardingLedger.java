@@ -1,0 +1,50 @@
+package io.waybill.harness.faults.node;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.KeyRecord;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Verdict;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes everything on, so that a subclass overrides only what it spoils. */
+class ForwardingLedger implements Ledger {
+    private final Ledger real;
+
+    ForwardingLedger(Ledger real) {
+        this.real = real;
+    }
+
+    @Override
+    public CompletableFuture<Verdict> propose(Command command) {
+        return real.propose(command);
+    }
+
+    @Override
+    public CompletableFuture<Void> sync() {
+        return real.sync();
+    }
+
+    @Override
+    public Rows rows() {
+        return real.rows();
+    }
+
+    @Override
+    public <T> T read(Function<Rows, T> reader) {
+        return real.read(reader);
+    }
+
+    @Override
+    public @Nullable KeyRecord record(UUID key) {
+        return real.record(key);
+    }
+
+    @Override
+    public long now() {
+        return real.now();
+    }
+}
