@@ -1,0 +1,52 @@
+"""PyIceberg's REST catalog, sending through `Resender`."""
+
+from __future__ import annotations
+
+import re
+from typing import TYPE_CHECKING
+
+from pyiceberg.catalog.rest import RestCatalog, TableResponse
+from pyiceberg.table import Table
+from pyiceberg.table.refs import MAIN_BRANCH
+from pyiceberg.typedef import EMPTY_DICT
+from requests import Request, Session
+
+from waybill.resender import Patience, Resender, rebasing
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+
+class WaybillTable(Table):
+    """A table whose plain appends do not conflict with other writers."""
+
+    def append(
+        self, df: pa.Table, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
+    ) -> None:
+        # Only this call is known to be blind. An upsert or overwrite that matched no rows sends the same request.
+        with rebasing():
+            super().append(df, snapshot_properties, branch)
+
+
+class WaybillCatalog(RestCatalog):
+    """A catalog for a Waybill cluster. `uri` lists one or more of its nodes, separated by commas."""
+
+    def __init__(self, name: str, **properties: str) -> None:
+        self._nodes = [_node(text) for text in properties.get("uri", "").split(",")]
+        super().__init__(name, **{**properties, "uri": self._nodes[0]})
+
+    def _config_headers(self, session: Session) -> None:
+        # The first thing done to a new session, so even its token request can reach any node.
+        super()._config_headers(session)
+        session.mount(self._nodes[0] + "/", Resender(self._nodes, Patience.of(self.properties)))
+
+    def _response_to_table(self, identifier_tuple: tuple[str, ...], table_response: TableResponse) -> Table:
+        table = super()._response_to_table(identifier_tuple, table_response)
+        return WaybillTable(table.name(), table.metadata, table.metadata_location, table.io, self, table.config)
+
+
+def _node(text: str) -> str:
+    if not re.fullmatch(r"https?://[^/\s]+(/\S*)?", text.strip()):
+        raise ValueError(f"The property uri must list addresses such as http://host:8181, but has {text!r}")
+    # In the form in which requests will ask for it.
+    return str(Request("GET", text.strip()).prepare().url).rstrip("/")

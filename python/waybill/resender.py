@@ -1,0 +1,130 @@
+"""Gives every change a key, and resends a request to one node after another until it is answered."""
+
+from __future__ import annotations
+
+import logging
+import random
+import secrets
+import time
+import uuid
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
+from dataclasses import dataclass
+from typing import Any
+
+from pyiceberg.exceptions import CommitStateUnknownException, ServiceUnavailableError
+from requests import PreparedRequest, RequestException, Response
+from requests.adapters import HTTPAdapter
+from requests.exceptions import SSLError
+
+KEY = "Idempotency-Key"
+
+_log = logging.getLogger("waybill")
+_rebase = ContextVar("waybill_rebase", default=False)
+
+
+@contextmanager
+def rebasing() -> Iterator[None]:
+    """Lets the catalog move the commits made inside onto a newer snapshot."""
+    token = _rebase.set(True)
+    try:
+        yield
+    finally:
+        _rebase.reset(token)
+
+
+def mint_key() -> str:
+    """A UUIDv7, which Python's own library makes only from 3.14."""
+    millis = time.time_ns() // 1_000_000
+    return str(uuid.UUID(int=millis << 80 | 7 << 76 | secrets.randbits(12) << 64 | 2 << 62 | secrets.randbits(62)))
+
+
+@dataclass(frozen=True)
+class Patience:
+    """In seconds. The timeout doubles with each round of the nodes, so a slow answer is waited for in the end."""
+
+    timeout: float
+    read_deadline: float
+    commit_deadline: float
+
+    @staticmethod
+    def of(properties: Mapping[str, Any]) -> Patience:
+        def seconds(name: str, default: int) -> float:
+            return float(properties.get(name, default)) / 1000
+
+        return Patience(
+            seconds("waybill.timeout-ms", 2_000),
+            seconds("waybill.read-deadline-ms", 30_000),
+            seconds("waybill.commit-deadline-ms", 1_800_000),
+        )
+
+
+class Resender(HTTPAdapter):
+    """Takes the requests addressed to the first node, and stays with whichever node last answered."""
+
+    __attrs__ = [*HTTPAdapter.__attrs__, "_nodes", "_patience", "_current"]  # noqa: RUF012 (what requests pickles)
+
+    def __init__(self, nodes: list[str], patience: Patience) -> None:
+        super().__init__()
+        self._nodes = nodes
+        self._patience = patience
+        self._current = random.randrange(len(nodes))
+
+    def send(self, request: PreparedRequest, *args: Any, **options: Any) -> Response:
+        path = str(request.url).removeprefix(self._nodes[0])
+        is_change = request.method in ("POST", "DELETE") and not path.startswith("/v1/oauth/")
+        if is_change:
+            request.headers[KEY] = mint_key()
+            request.headers["Waybill-Rebase"] = "true" if _rebase.get() else "false"
+        start = time.monotonic()
+        deadline = start + (self._patience.commit_deadline if is_change else self._patience.read_deadline)
+        unanswered = 0
+        while True:
+            index = self._current
+            request.url = self._nodes[index] + path
+            options["timeout"] = self._patience.timeout * 2 ** min(unanswered // len(self._nodes), 4)
+            answer = self._attempt(request, args, options)
+            if isinstance(answer, SSLError) and not is_change and unanswered >= len(self._nodes):
+                raise answer
+            if isinstance(answer, Response) and _is_final(answer):
+                if is_change and unanswered and answer.status_code in (401, 403):
+                    # A token is refused before the key is looked up, so an earlier sending may have landed.
+                    raise _give_up(request, answer)
+                return answer
+            if time.monotonic() >= deadline:
+                raise _give_up(request, answer)
+            _log.info("Resending %s %s after %s", request.method, path, answer)
+            if isinstance(answer, Response) and answer.status_code == 429:
+                time.sleep(_retry_after(answer) * random.uniform(1, 1.5))
+            else:
+                self._current = (index + 1) % len(self._nodes)
+                unanswered += 1
+                time.sleep(random.uniform(0, min(0.05 + (time.monotonic() - start) / 10, 2)))
+
+    def _attempt(
+        self, request: PreparedRequest, args: tuple[Any, ...], options: dict[str, Any]
+    ) -> Response | RequestException:
+        try:
+            response = super().send(request, *args, **options)
+            _ = response.content  # Read here, so that a body that breaks off is resent too.
+        except RequestException as failure:
+            return failure
+        return response
+
+
+def _is_final(response: Response) -> bool:
+    return response.status_code == 501 or (response.status_code < 500 and response.status_code not in (408, 429))
+
+
+def _retry_after(response: Response) -> float:
+    seconds = response.headers.get("Retry-After", "")
+    return min(int(seconds), 60) if seconds.isdecimal() else 0.1
+
+
+def _give_up(request: PreparedRequest, last: Response | RequestException) -> Exception:
+    cause = f"{last.status_code} {last.text}" if isinstance(last, Response) else str(last)
+    message = f"Gave up on {request.method} {request.url}: {cause}"
+    if KEY in request.headers:
+        return CommitStateUnknownException(f"{message}. It may have landed: look up key {request.headers[KEY]!s}")
+    return ServiceUnavailableError(message)
