@@ -16,7 +16,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
-        subcommands = {ServeCommand.class, UpCommand.class, DownCommand.class})
+        subcommands = {ServeCommand.class, UpCommand.class, DownCommand.class, ImportCommand.class})
 public final class Main {
     private Main() {}
 

@@ -1,0 +1,134 @@
+package io.waybill.cli;
+
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+
+/** Registers one catalog's tables in another. It keeps no state: what the target holds is how far it got. */
+final class Import {
+    private static final int TABLES_AT_ONCE = 16;
+    private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
+
+    private enum Result {
+        IMPORTED,
+        ALREADY_THERE,
+        FAILED
+    }
+
+    private final RESTCatalog source;
+    private final RESTCatalog target;
+    private final PrintWriter out;
+    private final PrintWriter err;
+    private final List<TableIdentifier> tables = new ArrayList<>();
+    private final Map<Result, Integer> counts = new EnumMap<>(Result.class);
+    private int done;
+    private long reportedNanos = System.nanoTime();
+
+    Import(RESTCatalog source, RESTCatalog target, PrintWriter out, PrintWriter err) {
+        this.source = source;
+        this.target = target;
+        this.out = out;
+        this.err = err;
+    }
+
+    /** Returns whether every table in and under the namespace is now in the target. */
+    boolean run(Namespace root) {
+        out.println("Listing the tables.");
+        for (int depth = 1; depth < root.length(); depth++) {
+            copy(Namespace.of(Arrays.copyOf(root.levels(), depth)));
+        }
+        walk(root);
+        try (ExecutorService workers = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
+            tables.forEach(table -> workers.execute(() -> count(tryImport(table))));
+        }
+        report();
+        return done == tables.size() && !counts.containsKey(Result.FAILED);
+    }
+
+    private void walk(Namespace namespace) {
+        if (!namespace.isEmpty()) {
+            copy(namespace);
+            tables.addAll(source.listTables(namespace));
+        }
+        for (Namespace child : source.listNamespaces(namespace)) {
+            // A catalog without nested namespaces ignores the parent, and lists the top level again.
+            if (child.length() > namespace.length()) {
+                walk(child);
+            }
+        }
+    }
+
+    private void copy(Namespace namespace) {
+        if (!target.namespaceExists(namespace)) {
+            target.createNamespace(namespace, source.loadNamespaceMetadata(namespace));
+        }
+    }
+
+    private Result tryImport(TableIdentifier name) {
+        try {
+            TableMetadata original = metadataOf(source.loadTable(name));
+            if (target.tableExists(name)) {
+                requireCopy(original, metadataOf(target.loadTable(name)));
+                return Result.ALREADY_THERE;
+            }
+            target.registerTable(name, original.metadataFileLocation());
+            return Result.IMPORTED;
+        } catch (RuntimeException e) {
+            err.println(printable(name + ": " + e.getMessage()));
+            return Result.FAILED;
+        }
+    }
+
+    /** Skipping a table that has moved on in the source would lose those commits without a word. */
+    private static void requireCopy(TableMetadata original, TableMetadata copy) {
+        if (!Objects.equals(original.uuid(), copy.uuid())) {
+            throw new Failure("Waybill has another table of this name.");
+        }
+        boolean lacksSnapshots =
+                original.refs().values().stream().anyMatch(ref -> copy.snapshot(ref.snapshotId()) == null);
+        if (lacksSnapshots || original.lastUpdatedMillis() > copy.lastUpdatedMillis()) {
+            throw new Failure("The source has changes that Waybill lacks. If nothing has written to this table through"
+                    + " Waybill, drop it there without purging, and import again.");
+        }
+    }
+
+    private synchronized void count(Result result) {
+        counts.merge(result, 1, Integer::sum);
+        if (++done < tables.size() && System.nanoTime() - reportedNanos > REPORT_EVERY.toNanos()) {
+            report();
+        }
+    }
+
+    private synchronized void report() {
+        reportedNanos = System.nanoTime();
+        out.printf(
+                "%d of %d tables: %d imported, %d already there, %d failed.%n",
+                done,
+                tables.size(),
+                counts.getOrDefault(Result.IMPORTED, 0),
+                counts.getOrDefault(Result.ALREADY_THERE, 0),
+                counts.getOrDefault(Result.FAILED, 0));
+    }
+
+    private static TableMetadata metadataOf(Table table) {
+        return ((HasTableOperations) table).operations().current();
+    }
+
+    /** Names come from another system, and must not drive the terminal. */
+    private static String printable(String text) {
+        return text.replaceAll("\\p{Cc}", "?");
+    }
+}

@@ -1,0 +1,178 @@
+package io.waybill.client.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.waybill.protocol.Headers;
+import io.waybill.protocol.Ownership;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CleanableFailure;
+import org.apache.iceberg.exceptions.CommitStateUnknownException;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Against three stand-in nodes. The request timeout is an hour, so a test that ends did not wait for it. */
+@Timeout(60)
+class SenderTest {
+    private static final TableIdentifier TABLE = TableIdentifier.of("freight", "scans");
+    private static final Call CHANGE = Call.post("v1/change", "{}", TABLE).with(Map.of(Headers.KEY, "the-key"));
+    private static final Duration HOUR = Duration.ofHours(1);
+
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+    private final HttpTransport http = new HttpTransport(Map.of());
+    private final List<FakeNode> nodes = new ArrayList<>();
+    private final Queue<String> keys = new ConcurrentLinkedQueue<>();
+    private final Queue<Integer> statuses = new ConcurrentLinkedQueue<>();
+    private FakeNode owner;
+    private Sender sender;
+
+    private final class FakeNode {
+        final String id = "n" + nodes.size();
+        final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64);
+        final URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        volatile CompletableFuture<Void> changesHeld = CompletableFuture.completedFuture(null);
+        volatile CompletableFuture<Void> probesHeld = changesHeld;
+        volatile boolean hasLeader = true;
+
+        FakeNode() throws IOException {
+            server.createContext("/v1/nodes", exchange -> {
+                probesHeld.join();
+                String members = nodes.stream()
+                        .map(node -> "{\"id\":\"%s\",\"uri\":\"%s\",\"live\":true}".formatted(node.id, node.uri))
+                        .collect(joining(","));
+                reply(exchange, 200, "{\"leader\":%s,\"nodes\":[%s]}".formatted(hasLeader ? "\"n0\"" : null, members));
+            });
+            server.createContext("/v1/change", exchange -> {
+                keys.add(exchange.getRequestHeaders().getFirst(Headers.KEY) + "");
+                changesHeld.join();
+                Integer status = statuses.poll();
+                exchange.getResponseHeaders().add("Retry-After", "1");
+                reply(exchange, status == null ? 200 : status, id);
+            });
+            server.setExecutor(threads);
+            server.start();
+        }
+    }
+
+    @BeforeEach
+    void learnTheClusterFromOneNodeThatIsNotTheOwner() throws IOException {
+        for (int i = 0; i < 3; i++) {
+            nodes.add(new FakeNode());
+        }
+        owner = nodes.get(Integer.parseInt(
+                Ownership.ownerOf(TABLE, List.of("n0", "n1", "n2")).substring(1)));
+        URI seed = nodes.get((nodes.indexOf(owner) + 1) % 3).uri;
+        var patient = new RetryPolicy.Persistent(HOUR, HOUR, HOUR);
+        sender = new Sender(new Nodes(List.of(seed), http), http, patient, Map.of(), AuthSession.EMPTY);
+        sendUntilTheOwnerAnswers();
+        keys.clear();
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        for (FakeNode node : nodes) {
+            node.changesHeld.complete(null);
+            node.probesHeld.complete(null);
+            node.server.stop(0);
+        }
+        http.close();
+        threads.shutdownNow();
+    }
+
+    @Test
+    void leavesADeadNode() {
+        owner.server.stop(0);
+        assertThat(sender.send(CHANGE).text()).isNotEqualTo(owner.id);
+    }
+
+    @Test
+    void leavesAFrozenNodeWithTheSameKeyAndReturnsWhenItWakes() {
+        owner.changesHeld = owner.probesHeld = new CompletableFuture<>();
+        assertThat(sender.send(CHANGE).text()).isNotEqualTo(owner.id);
+        assertThat(keys).containsOnly("the-key");
+
+        owner.probesHeld.complete(null);
+        sendUntilTheOwnerAnswers();
+    }
+
+    @Test
+    void leavesANodeThatIsCutOffFromTheOthers() {
+        owner.changesHeld = new CompletableFuture<>();
+        owner.hasLeader = false;
+        assertThat(sender.send(CHANGE).text()).isNotEqualTo(owner.id);
+    }
+
+    @Test
+    void staysPutWhileNoNodeHasALeader() {
+        nodes.forEach(node -> node.hasLeader = false);
+        var election = new CompletableFuture<Void>().completeOnTimeout(null, 700, TimeUnit.MILLISECONDS);
+        nodes.forEach(node -> node.changesHeld = election);
+
+        assertThat(sender.send(CHANGE).status()).isEqualTo(200);
+        assertThat(keys).hasSize(1);
+    }
+
+    @Test
+    void waitsAsLongAsAnOverloadedNodeAsks() {
+        statuses.add(429);
+        long start = System.nanoTime();
+        assertThat(sender.send(CHANGE).status()).isEqualTo(200);
+        assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
+    void aRefusedTokenIsFinalOnlyIfNothingWasSentBefore() {
+        statuses.add(401);
+        assertThat(sender.send(CHANGE).status()).isEqualTo(401);
+
+        statuses.addAll(List.of(503, 401));
+        assertThatThrownBy(() -> sender.send(CHANGE)).isInstanceOf(CommitStateUnknownException.class);
+    }
+
+    @Test
+    void givingUpNeverInvitesACleanUp() {
+        var impatient = new RetryPolicy.Persistent(HOUR, Duration.ZERO, Duration.ZERO);
+        var once = new Sender(sender.nodes(), http, impatient, Map.of(), AuthSession.EMPTY);
+        statuses.addAll(List.of(503, 503));
+
+        assertThatThrownBy(() -> once.send(CHANGE))
+                .isInstanceOf(CommitStateUnknownException.class)
+                .hasMessageContaining("the-key");
+        assertThatThrownBy(() -> once.send(Call.get("v1/change", TABLE))).isNotInstanceOf(CleanableFailure.class);
+    }
+
+    private void sendUntilTheOwnerAnswers() {
+        while (!sender.send(CHANGE).text().equals(owner.id)) {
+            Thread.onSpinWait();
+        }
+    }
+
+    private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+        try (exchange) {
+            byte[] bytes = body.getBytes(UTF_8);
+            exchange.sendResponseHeaders(status, bytes.length);
+            exchange.getResponseBody().write(bytes);
+        }
+    }
+}
