@@ -1,0 +1,97 @@
+package io.waybill.blob;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Gatherers;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Kills the real process under load. Whatever it acknowledged must hold afterwards. */
+@Timeout(300)
+class CrashTest {
+    private static final int WRITERS = 16;
+
+    private final Map<String, Boolean> acknowledgedAsPresent = new ConcurrentHashMap<>();
+    private final AtomicInteger names = new AtomicInteger();
+    private Process process;
+
+    @AfterEach
+    void kill() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    @Test
+    void keepsEveryAcknowledgedWriteAndDeletion(@TempDir Path directory) throws Exception {
+        for (int crash = 0; crash < 3; crash++) {
+            Http http = start(directory);
+            CountDownLatch writes = new CountDownLatch(1000);
+            try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+                for (int i = 0; i < WRITERS; i++) {
+                    var _ = writers.submit(() -> writeUntilKilled(http, writes));
+                }
+                writes.await();
+                kill();
+            }
+        }
+        Http http = start(directory);
+        assertThat(acknowledgedAsPresent).hasSizeGreaterThanOrEqualTo(3000);
+        assertThat(acknowledgedAsPresent.keySet().stream()
+                        .gather(Gatherers.mapConcurrent(WRITERS, path -> holds(http, path) ? "" : path)))
+                .containsOnly("");
+    }
+
+    private Void writeUntilKilled(Http http, CountDownLatch writes) throws IOException, InterruptedException {
+        while (true) {
+            int number = names.incrementAndGet();
+            String path = "/b/" + number;
+            boolean keep = number % 4 != 0;
+            if (http.send("PUT", path, bodyOf(path)).statusCode() == 200
+                    && (keep || http.send("DELETE", path, "").statusCode() == 204)) {
+                acknowledgedAsPresent.put(path, keep);
+                writes.countDown();
+            }
+        }
+    }
+
+    private boolean holds(Http http, String path) {
+        try {
+            var response = http.get(path);
+            return acknowledgedAsPresent.get(path)
+                    ? response.body().equals(bodyOf(path))
+                    : response.statusCode() == 404;
+        } catch (IOException | InterruptedException e) {
+            throw new AssertionError(e);
+        }
+    }
+
+    private Http start(Path directory) throws IOException {
+        process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        // RocksDB unpacks its library there, and a killed JVM does not clean up.
+                        "-Djava.io.tmpdir=" + directory,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        BlobMain.class.getName(),
+                        "--dir=" + directory,
+                        "--port=0")
+                .redirectError(directory.resolve("errors.log").toFile())
+                .start();
+        return new Http(URI.create(process.inputReader(UTF_8).readLine().replace("Listening on ", "")));
+    }
+
+    private static String bodyOf(String path) {
+        return path.repeat(Math.floorMod(path.hashCode(), 2000));
+    }
+}
