@@ -33,7 +33,7 @@ import java.util.function.Function;
 
 /** A node's HTTP and routing, in front of a catalog and a ledger that do as the test says. */
 final class FakeNode implements AutoCloseable {
-    static final Listener.Limits ROOMY = new Listener.Limits(1, 1000, 1 << 30);
+    static final Listener.Limits ROOMY = new Listener.Limits(2, 1000, 1 << 30);
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -61,7 +61,8 @@ final class FakeNode implements AutoCloseable {
         List<Route> routes = new ArrayList<>(router.routes());
         routes.addAll(new IcebergApi(
                         router::route,
-                        () -> Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current()),
+                        () -> CompletableFuture.completedFuture(
+                                Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
                         Map.of("s3.endpoint", "http://127.0.0.1:1"))
                 .routes());
         int port = new Listener(routes, new OpenGate(List.of()), limits)

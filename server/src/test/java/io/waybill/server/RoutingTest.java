@@ -10,8 +10,10 @@ import io.waybill.protocol.Problem;
 import java.net.URI;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -68,6 +70,15 @@ class RoutingTest {
         assertThat(request.caller().rebase()).isFalse();
         assertThat(reply.statusCode()).isEqualTo(409);
         assertThat(reply.headers().firstValue("Waybill-Replayed")).hasValue("true");
+    }
+
+    @Test
+    void aLargeReplyArrivesWhole() {
+        byte[] body = new byte[5_000_001];
+        new Random(1).nextBytes(body);
+        b.catalog = _ -> new Reply(200, Map.of(), body, false);
+
+        assertThat(Arrays.mismatch(a.get(TABLE).body(), body)).isEqualTo(-1);
     }
 
     @Test

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
@@ -51,8 +52,8 @@ public final class IcebergApi {
     private static final String TABLE = NAMESPACE + "/tables/{table}";
     private static final int MAX_CLIENT_LENGTH = 200;
 
-    private final Function<Request, Reply> catalog;
-    private final Supplier<UUID> spareKeys;
+    private final Function<Request, CompletableFuture<Reply>> catalog;
+    private final Supplier<CompletableFuture<UUID>> spareKeys;
     private final Map<String, String> clientProperties;
     private final List<Route> endpoints = List.of(
             route("GET /v1/namespaces", LIST_NAMESPACES),
@@ -71,14 +72,16 @@ public final class IcebergApi {
             route("POST " + TABLE + "/append", APPEND),
             route("GET " + TABLE + "/changes", LOAD_CHANGES),
             route("POST " + TABLE + "/unregister", UNREGISTER_TABLE),
-            Route.of("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
+            Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
             route("POST /v1/tables/rename", RENAME_TABLE),
             route("POST /v1/transactions/commit", COMMIT_TRANSACTION),
             route("GET /v1/keys/{key}", LOOK_UP_KEY));
 
     /** @param spareKeys mints a key from the ledger's time */
     public IcebergApi(
-            Function<Request, Reply> catalog, Supplier<UUID> spareKeys, Map<String, String> clientProperties) {
+            Function<Request, CompletableFuture<Reply>> catalog,
+            Supplier<CompletableFuture<UUID>> spareKeys,
+            Map<String, String> clientProperties) {
         this.catalog = catalog;
         this.spareKeys = spareKeys;
         this.clientProperties = clientProperties;
@@ -107,10 +110,13 @@ public final class IcebergApi {
 
     private Route route(String endpoint, Operation operation) {
         Access access = operation.mutates() ? Access.WRITER : Access.READER;
-        return Route.of(endpoint, access, call -> catalog.apply(request(operation, call)));
+        return Route.async(
+                endpoint,
+                access,
+                call -> spareKeys.get().thenCompose(key -> catalog.apply(request(operation, call, key))));
     }
 
-    private Request request(Operation operation, Call call) {
+    private Request request(Operation operation, Call call, UUID spareKey) {
         Map<String, String> parameters = new HashMap<>(call.query());
         String version = call.header("If-None-Match");
         if (version != null) {
@@ -119,7 +125,12 @@ public final class IcebergApi {
         // A path has one of these at most.
         String name = call.variable("table") + call.variable("view") + call.variable("key");
         return new Request(
-                operation, namespace(call.variable("namespace")), name, parameters, call.body(), caller(call));
+                operation,
+                namespace(call.variable("namespace")),
+                name,
+                parameters,
+                call.body(),
+                caller(call, spareKey));
     }
 
     private static Namespace namespace(String levels) {
@@ -129,13 +140,13 @@ public final class IcebergApi {
         return levels.isEmpty() ? Namespace.empty() : Namespace.of(levels.split("\u001f", -1));
     }
 
-    private Caller caller(Call call) {
+    private Caller caller(Call call, UUID spareKey) {
         String client = call.header(Headers.CLIENT, call.connection());
         return new Caller(
                 call.principal(),
                 client.substring(0, Math.min(client.length(), MAX_CLIENT_LENGTH)),
                 call.header(Headers.KEY),
-                spareKeys.get(),
+                spareKey,
                 rebase(call.header(Headers.REBASE)));
     }
 

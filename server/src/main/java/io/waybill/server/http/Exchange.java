@@ -1,5 +1,8 @@
 package io.waybill.server.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
@@ -13,9 +16,12 @@ import io.waybill.protocol.Problem;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.zip.GZIPInputStream;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +31,9 @@ final class Exchange {
     private static final int MAX_BODY = 32 << 20;
     /** A forwarded request holds a client's whole body and more. */
     private static final int MAX_PEER_BODY = MAX_BODY + (1 << 20);
+
+    private static final int SLICE = 256 << 10;
+    private static final long GZIP_RATIO = 8;
 
     private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
@@ -88,14 +97,10 @@ final class Exchange {
         body = Buffer.buffer(0);
         // The handler holds the body until it returns, even if the client hangs up.
         request.exceptionHandler(null);
-        if (route.instant()) {
-            respond(answer(route, call));
-        } else {
-            Thread.startVirtualThread(() -> {
-                Reply reply = answer(route, call);
-                loop.runOnContext(_ -> respond(reply));
-            });
-        }
+        var _ = completedFuture(call)
+                .thenComposeAsync(_ -> answer(route, call), Threads.forSize(call.body().length))
+                .exceptionally(cause -> failure(route, cause))
+                .thenAccept(reply -> loop.runOnContext(_ -> respond(reply)));
     }
 
     private boolean isCertified() {
@@ -106,20 +111,20 @@ final class Exchange {
         }
     }
 
-    private Reply answer(Route route, Call call) {
-        try {
-            Reply reply = route.handler().apply(call.by(gate.admit(route, call)));
-            return reply.gzipped() && !acceptsGzip(call.header("Accept-Encoding", "")) ? inflated(reply) : reply;
-        } catch (IOException | RuntimeException | Error e) {
-            return failure(route, e instanceof CompletionException && e.getCause() != null ? e.getCause() : e);
-        }
+    private CompletableFuture<Reply> answer(Route route, Call call) {
+        return gate.admit(route, call)
+                .thenCompose(principal -> route.handler().apply(call.by(principal)))
+                .thenCompose(reply -> reply.gzipped() && !acceptsGzip(call.header("Accept-Encoding", ""))
+                        ? supplyAsync(() -> inflated(reply), Threads.forSize(reply.body().length * GZIP_RATIO))
+                        : completedFuture(reply));
     }
 
-    private static Reply failure(Route route, Throwable cause) {
+    private static Reply failure(Route route, @Nullable Throwable cause) {
         return switch (cause) {
+            case CompletionException wrapper -> failure(route, wrapper.getCause());
             case Rejection rejection -> rejection.reply();
             case UnavailableException e -> Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
-            default -> {
+            case null, default -> {
                 LOG.error("{} {} failed", route.method(), route.path(), cause);
                 yield Reply.error(Problem.INTERNAL, "The node failed to handle the request; its log says why");
             }
@@ -131,9 +136,11 @@ final class Exchange {
                 && !(encodings.contains("q=0") && encodings.matches(".*gzip *; *q=0(\\.0*)? *(,.*)?"));
     }
 
-    private static Reply inflated(Reply reply) throws IOException {
+    private static Reply inflated(Reply reply) {
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(reply.body()), 8192)) {
             return new Reply(reply.status(), reply.headers(), in.readAllBytes(), false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -173,11 +180,26 @@ final class Exchange {
     private static void send(HttpServerResponse response, Reply reply, Runnable afterwards) {
         if (reply.body().length > 0) {
             response.putHeader(HttpHeaders.CONTENT_TYPE, "application/json");
+            response.putHeader(HttpHeaders.CONTENT_LENGTH, Integer.toString(reply.body().length));
         }
         if (reply.gzipped()) {
             response.putHeader(HttpHeaders.CONTENT_ENCODING, "gzip");
         }
         reply.headers().forEach(response::putHeader);
-        response.setStatusCode(reply.status()).end(Buffer.buffer(reply.body())).onComplete(_ -> afterwards.run());
+        write(response.setStatusCode(reply.status()), reply.body(), 0, afterwards);
+    }
+
+    /** Writes a slice at a time, so that the event loop serves other connections in between. */
+    private static void write(HttpServerResponse response, byte[] body, int from, Runnable afterwards) {
+        int length = Math.min(body.length - from, SLICE);
+        Buffer slice = Buffer.buffer(length).appendBytes(body, from, length);
+        if (from + length == body.length) {
+            response.end(slice).onComplete(_ -> afterwards.run());
+        } else {
+            Context loop = Vertx.currentContext();
+            response.write(slice)
+                    .onSuccess(_ -> loop.runOnContext(_ -> write(response, body, from + length, afterwards)))
+                    .onFailure(_ -> afterwards.run());
+        }
     }
 }

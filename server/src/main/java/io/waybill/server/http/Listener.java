@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** Serves routes on one port, from several event loops. */
 public final class Listener {
@@ -52,14 +53,14 @@ public final class Listener {
                 .setMaxChunkSize(64 << 10)
                 .setAcceptBacklog(4096)
                 .setIdleTimeout(IDLE_SECONDS);
-        Deployable server = _ -> vertx.createHttpServer(options)
+        Supplier<Deployable> server = () -> _ -> vertx.createHttpServer(options)
                 .connectionHandler(this::connected)
                 .invalidRequestHandler(Listener::malformed)
                 .requestHandler(this::requested)
                 .exceptionHandler(_ -> {})
                 .listen()
                 .onSuccess(servers::add);
-        vertx.deployVerticle(() -> server, new DeploymentOptions().setInstances(limits.threads()))
+        vertx.deployVerticle(server, new DeploymentOptions().setInstances(limits.threads()))
                 .await();
         return servers.getFirst().actualPort();
     }

@@ -1,8 +1,11 @@
 package io.waybill.server.http;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  * One endpoint.
  *
  * @param path a template, in which {@code {name}} stands for one segment
- * @param handler may block, unless the route is {@code instant}
- * @param instant runs on the event loop, so that a backlog of other work cannot delay it
+ * @param handler may run on an event loop, so it must not block
  */
-public record Route(String method, String path, Access access, Function<Call, Reply> handler, boolean instant) {
+public record Route(String method, String path, Access access, Function<Call, CompletableFuture<Reply>> handler) {
     /** Who may call a route on a cluster with authentication. */
     public enum Access {
         ANYONE,
@@ -28,9 +30,19 @@ public record Route(String method, String path, Access access, Function<Call, Re
     }
 
     /** @param endpoint a method and a path, such as {@code GET /livez} */
-    public static Route of(String endpoint, Access access, Function<Call, Reply> handler) {
+    public static Route async(String endpoint, Access access, Function<Call, CompletableFuture<Reply>> handler) {
         int space = endpoint.indexOf(' ');
-        return new Route(endpoint.substring(0, space), endpoint.substring(space + 1), access, handler, false);
+        return new Route(endpoint.substring(0, space), endpoint.substring(space + 1), access, handler);
+    }
+
+    /** A route that may block. It runs on a virtual thread. */
+    public static Route of(String endpoint, Access access, Function<Call, Reply> handler) {
+        return async(endpoint, access, call -> supplyAsync(() -> handler.apply(call), Threads.VIRTUAL));
+    }
+
+    /** A route that answers from memory, so that no backlog of other work can delay it. */
+    public static Route instant(String endpoint, Access access, Function<Call, Reply> handler) {
+        return async(endpoint, access, handler.andThen(CompletableFuture::completedFuture));
     }
 
     /** An operator's endpoint, where an illegal argument is the caller's mistake and null means no content. */
@@ -43,9 +55,5 @@ public record Route(String method, String path, Access access, Function<Call, Re
                 return Reply.error(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
             }
         });
-    }
-
-    public Route instantly() {
-        return new Route(method, path, access, handler, true);
     }
 }

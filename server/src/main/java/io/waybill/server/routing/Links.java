@@ -10,14 +10,17 @@ import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpClientRequest;
 import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpResponseExpectation;
 import io.vertx.core.http.PoolOptions;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /** Pooled connections to other nodes. A request has one to itself, so a huge or slow reply delays no other. */
 public final class Links {
@@ -25,24 +28,24 @@ public final class Links {
 
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
 
-    /** A pool that stays on one event loop, so that an exchange changes threads only at its ends. */
-    private record Lane(Context loop, HttpClient client) {}
+    /** A pool that stays on one event loop, so that forwarding a request that came in on that loop wakes no other thread. */
+    private record Lane(Thread thread, Context loop, HttpClient client) {}
 
     public Links(Vertx vertx, HttpClientOptions options, int threads) {
         options.setConnectTimeout(2000).setMaxChunkSize(64 << 10);
         PoolOptions pool = new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_PEER / threads);
-        Deployable lane = loop -> {
-            lanes.add(new Lane(loop, vertx.createHttpClient(options, pool)));
+        Supplier<Deployable> lane = () -> loop -> {
+            lanes.add(new Lane(Thread.currentThread(), loop, vertx.createHttpClient(options, pool)));
             return Future.succeededFuture();
         };
-        vertx.deployVerticle(() -> lane, new DeploymentOptions().setInstances(threads))
+        vertx.deployVerticle(lane, new DeploymentOptions().setInstances(threads))
                 .await();
     }
 
     /** Completes with the body of a 200. Failing the future from outside hangs up. */
-    CompletableFuture<Buffer> post(URI node, String path, byte[] body) {
-        Lane lane = lanes.get(ThreadLocalRandom.current().nextInt(lanes.size()));
-        CompletableFuture<Buffer> reply = new CompletableFuture<>();
+    CompletableFuture<byte[]> post(URI node, String path, byte[] body) {
+        Lane lane = lane();
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
         Buffer buffer = Buffer.buffer(body);
         lane.loop()
                 .runOnContext(_ -> lane.client()
@@ -52,7 +55,16 @@ public final class Links {
         return reply;
     }
 
-    private static Future<Buffer> send(HttpClientRequest request, Buffer body, CompletableFuture<Buffer> reply) {
+    private Lane lane() {
+        for (Lane lane : lanes) {
+            if (lane.thread().equals(Thread.currentThread())) {
+                return lane;
+            }
+        }
+        return lanes.get(ThreadLocalRandom.current().nextInt(lanes.size()));
+    }
+
+    private static Future<byte[]> send(HttpClientRequest request, Buffer body, CompletableFuture<byte[]> reply) {
         var _ = reply.whenComplete((_, failure) -> {
             if (failure != null) {
                 request.reset();
@@ -61,6 +73,11 @@ public final class Links {
         return request.exceptionHandler(_ -> {})
                 .send(body)
                 .expecting(HttpResponseExpectation.SC_OK)
-                .compose(HttpClientResponse::body);
+                .compose(Links::body);
+    }
+
+    private static Future<byte[]> body(HttpClientResponse response) {
+        ByteBuffer body = ByteBuffer.allocate(Integer.parseInt(response.getHeader(HttpHeaders.CONTENT_LENGTH)));
+        return response.handler(chunk -> body.put(chunk.getBytes())).end().map(body.array());
     }
 }

@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
-import io.vertx.core.buffer.Buffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.net.URI;
 import java.util.Set;
@@ -30,15 +31,15 @@ final class Peer {
     }
 
     CompletableFuture<Pulse.State> ping() {
-        CompletableFuture<Buffer> reply = post("ping", new byte[0]);
-        CompletableFuture<Pulse.State> state = reply.thenApply(name -> Pulse.State.valueOf(name.toString()));
+        CompletableFuture<byte[]> reply = post("ping", new byte[0]);
+        CompletableFuture<Pulse.State> state = reply.thenApply(name -> Pulse.State.valueOf(new String(name, UTF_8)));
         var _ = state.whenComplete((_, _) -> reply.cancel(false));
         return state;
     }
 
     /** Has no timeout, since a request may rightly wait long for its turn. It fails when the peer stops being live. */
-    CompletableFuture<Buffer> forward(byte[] request) {
-        CompletableFuture<Buffer> reply = post("requests", request);
+    CompletableFuture<byte[]> forward(byte[] request) {
+        CompletableFuture<byte[]> reply = post("requests", request);
         Runnable cancel = () -> reply.cancel(false);
         cancellers.add(cancel);
         var _ = reply.whenComplete((_, _) -> cancellers.remove(cancel));
@@ -55,7 +56,7 @@ final class Peer {
         }
     }
 
-    private CompletableFuture<Buffer> post(String action, byte[] body) {
+    private CompletableFuture<byte[]> post(String action, byte[] body) {
         return mayReach.getAsBoolean()
                 ? links.post(uri, root + action, body)
                 : CompletableFuture.failedFuture(new IOException("Cut off from " + uri));

@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.collect.Sets;
 import io.waybill.catalog.Reply;
@@ -8,15 +9,15 @@ import io.waybill.catalog.Request;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Call;
-import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
+import io.waybill.server.http.Threads;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,23 +34,31 @@ public final class Router {
         this.catalog = catalog;
     }
 
-    /** Tries the live nodes in the order in which they would own the table, and this node at the latest. */
-    public Reply route(Request request) {
-        TableIdentifier table = routeOf.apply(request);
-        Set<String> candidates = liveness.live();
-        while (!candidates.isEmpty()) {
-            String owner = table == null ? nearest(candidates) : Ownership.ownerOf(table, candidates);
-            Peer peer = liveness.peer(owner);
-            if (peer == null) {
-                break;
-            }
-            try {
-                return Wire.reply(peer.forward(Wire.pack(request)).join().getBytes());
-            } catch (CancellationException | CompletionException e) {
-                candidates = Set.copyOf(Sets.difference(Sets.intersection(candidates, liveness.live()), Set.of(owner)));
-            }
+    public CompletableFuture<Reply> route(Request request) {
+        return route(request, routeOf.apply(request), liveness.live());
+    }
+
+    /** Tries the candidates in the order in which they would own the table, and this node at the latest. */
+    private CompletableFuture<Reply> route(Request request, @Nullable TableIdentifier table, Set<String> candidates) {
+        if (candidates.isEmpty()) {
+            return serve(request);
         }
-        return catalog.apply(request);
+        String owner = table == null ? nearest(candidates) : Ownership.ownerOf(table, candidates);
+        Peer peer = liveness.peer(owner);
+        if (peer == null) {
+            return serve(request);
+        }
+        return peer.forward(Wire.pack(request))
+                .thenCompose(packed -> supplyAsync(() -> Wire.reply(packed), Threads.forSize(packed.length)))
+                .exceptionallyComposeAsync(_ -> route(request, table, stillLive(candidates, owner)), Threads.VIRTUAL);
+    }
+
+    private Set<String> stillLive(Set<String> candidates, String failed) {
+        return Set.copyOf(Sets.difference(Sets.intersection(candidates, liveness.live()), Set.of(failed)));
+    }
+
+    private CompletableFuture<Reply> serve(Request request) {
+        return supplyAsync(() -> catalog.apply(request), Threads.VIRTUAL);
     }
 
     private String nearest(Set<String> candidates) {
@@ -60,22 +69,23 @@ public final class Router {
 
     /** What other nodes call. A forwarded request is served here, whoever this node takes to be the owner. */
     public List<Route> routes() {
+        String root = "POST " + Wire.ROOT + "{from}/{to}/";
         return List.of(
-                peerRoute(
-                                "ping",
-                                _ -> new Reply(
-                                        200, Map.of(), liveness.state().name().getBytes(UTF_8), false))
-                        .instantly(),
-                peerRoute("requests", call -> Wire.pack(catalog.apply(Wire.request(call.body())))));
+                Route.instant(
+                        root + "ping",
+                        Access.PEER,
+                        call -> answer(call, () -> liveness.state().name().getBytes(UTF_8))),
+                Route.of(
+                        root + "requests",
+                        Access.PEER,
+                        call -> answer(call, () -> Wire.pack(catalog.apply(Wire.request(call.body()))))));
     }
 
-    private Route peerRoute(String action, Function<Call, Reply> handler) {
-        return Route.of("POST " + Wire.ROOT + "{from}/{to}/" + action, Access.PEER, call -> {
-            if (!call.variable("to").equals(liveness.self())) {
-                throw new Rejection(Problem.NOT_FOUND, "This is node " + liveness.self());
-            }
-            Reply reply = handler.apply(call);
-            return liveness.mayReach(call.variable("from")) ? reply : Reply.error(Problem.UNAVAILABLE, "Cut off");
-        });
+    private Reply answer(Call call, Supplier<byte[]> answer) {
+        if (!call.variable("to").equals(liveness.self())) {
+            return Reply.error(Problem.NOT_FOUND, "This is node " + liveness.self());
+        }
+        Reply reply = new Reply(200, Map.of("Content-Type", "application/octet-stream"), answer.get(), false);
+        return liveness.mayReach(call.variable("from")) ? reply : Reply.error(Problem.UNAVAILABLE, "Cut off");
     }
 }

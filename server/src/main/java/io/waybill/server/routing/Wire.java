@@ -56,14 +56,10 @@ final class Wire {
         return new Request(operation, Namespace.of(levels), name, parameters, in.rest(), caller);
     }
 
-    static Reply pack(Reply reply) {
+    static byte[] pack(Reply reply) {
         Packer out = new Packer().number(reply.status()).flag(reply.gzipped());
         pack(out, reply.headers());
-        return new Reply(
-                200,
-                Map.of("Content-Type", "application/octet-stream"),
-                out.raw(reply.body()).pack(),
-                false);
+        return out.raw(reply.body()).pack();
     }
 
     static Reply reply(byte[] packed) {

@@ -12,6 +12,7 @@ import io.waybill.server.http.Route;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Admits everyone to a cluster without authentication, except other sites' pages in the user's browser. */
 public final class OpenGate implements Gate {
@@ -23,7 +24,7 @@ public final class OpenGate implements Gate {
     }
 
     @Override
-    public String admit(Route route, Call call) {
+    public CompletableFuture<String> admit(Route route, Call call) {
         // A site can point its own name at this address, and then its pages count as the same origin.
         String host = call.header("Host", "localhost");
         if (!isOurs(host)) {
@@ -37,7 +38,7 @@ public final class OpenGate implements Gate {
         if (call.body().length > 0 && call.header("Content-Type", "").startsWith("text/plain")) {
             throw refusal("text/plain; send application/json");
         }
-        return "";
+        return CompletableFuture.completedFuture("");
     }
 
     private boolean isOurs(String hostAndPort) {
