@@ -1,0 +1,131 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Iterator;
+import com.alipay.sofa.jraft.JRaftUtils;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.BootstrapOptions;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.google.common.hash.Hashing;
+import com.google.common.io.ByteSource;
+import com.google.common.io.MoreFiles;
+import io.waybill.ledger.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** The store's checkpoints, as the snapshots behind which JRaft drops the log and from which a node catches up. */
+final class Checkpoints {
+    private static final String FOLDER = "store";
+    private static final int TAIL_BYTES = 16 << 10;
+
+    /** Makes a copy from the leader incremental and resumable. */
+    static final class Storage extends LocalSnapshotStorage {
+        private final NodeOptions options;
+
+        Storage(NodeOptions options) {
+            super(options.getSnapshotUri(), null, options.getRaftOptions());
+            this.options = options;
+        }
+
+        @Override
+        public SnapshotWriter create(boolean fromEmpty) {
+            if (fromEmpty) {
+                return super.create(true);
+            }
+            Path draft = Path.of(options.getSnapshotUri(), "temp");
+            draft.resolve(FOLDER).toFile().mkdirs(); // JRaft links known files into it, but does not create it
+            LocalSnapshotWriter writer = new LocalSnapshotWriter(draft.toString(), this, options.getRaftOptions()) {
+                @Override
+                public void close() throws IOException {
+                    close(/* keepDataOnError= */ true);
+                }
+            };
+            return writer.init(null) ? writer : super.create(true);
+        }
+    }
+
+    private final Store store;
+
+    Checkpoints(Store store) {
+        this.store = store;
+    }
+
+    void save(SnapshotWriter writer) {
+        Path folder = Path.of(writer.getPath(), FOLDER);
+        store.checkpoint(folder);
+        try {
+            for (Path file : MoreFiles.listFiles(folder)) {
+                writer.addFile(FOLDER + "/" + file.getFileName(), identify(file));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** At a restart the store is already past its own checkpoint, and nothing is copied. */
+    LogId load(SnapshotReader reader) {
+        SnapshotMeta meta = reader.load();
+        if (store.appliedIndex() < meta.getLastIncludedIndex()) {
+            store.install(Path.of(reader.getPath(), FOLDER));
+        }
+        return new LogId(meta.getLastIncludedIndex(), meta.getLastIncludedTerm());
+    }
+
+    /** Starts a log behind a checkpoint of a restored store, so that other nodes copy it instead of missing it. */
+    void beginLog(NodeOptions node) {
+        BootstrapOptions options = new BootstrapOptions();
+        options.setGroupId(Engine.GROUP);
+        options.setGroupConf(node.getInitialConf());
+        options.setLastLogIndex(1);
+        options.setLogUri(node.getLogUri());
+        options.setRaftMetaUri(node.getRaftMetaUri());
+        options.setSnapshotUri(node.getSnapshotUri());
+        options.setServiceFactory(node.getServiceFactory());
+        options.setFsm(new StateMachineAdapter() {
+            @Override
+            public void onApply(Iterator log) {}
+
+            @Override
+            public void onSnapshotSave(SnapshotWriter writer, Closure done) {
+                try {
+                    save(writer);
+                    done.run(Status.OK());
+                } catch (RuntimeException e) {
+                    done.run(new Status(-1, "%s", e));
+                }
+            }
+        });
+        try {
+            checkState(JRaftUtils.bootstrap(options), "Cannot begin a log in %s", node.getLogUri());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /**
+     * Lets a follower keep the files that it already has. A table file never changes, and its tail holds an id that is
+     * unique across nodes, so there is no need to read the rest.
+     */
+    private static LocalFileMeta identify(Path file) throws IOException {
+        if (!file.toString().endsWith(".sst")) {
+            return LocalFileMeta.getDefaultInstance();
+        }
+        ByteSource bytes = MoreFiles.asByteSource(file);
+        ByteSource tail = bytes.slice(Math.max(0, bytes.size() - TAIL_BYTES), TAIL_BYTES);
+        return LocalFileMeta.newBuilder()
+                .setChecksum(bytes.size() + "-" + tail.hash(Hashing.murmur3_128()))
+                .build();
+    }
+}

@@ -1,0 +1,207 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.alipay.sofa.jraft.NodeManager;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.LogManager;
+import com.alipay.sofa.jraft.util.RepeatedTimer;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import com.alipay.sofa.jraft.util.Utils;
+import com.google.common.collect.Comparators;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.ledger.UnavailableException;
+import java.lang.reflect.Field;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** The JRaft node, and the only place that reaches past JRaft's public interface. */
+final class Engine implements AutoCloseable {
+    static final String GROUP = "waybill";
+
+    /** Never rejects work, which would hang JRaft in mid-append. Load is bounded where it comes in. */
+    static final ThreadPoolExecutor THREADS = new ThreadPoolExecutor(
+            0,
+            Integer.MAX_VALUE,
+            60,
+            SECONDS,
+            new SynchronousQueue<>(),
+            Thread.ofPlatform().daemon().name("raft-worker-", 0).factory());
+
+    private static final int SILENCE_CHECK_MILLIS = 25;
+    private static final int FIRST_BALLOT_MILLIS = 150;
+
+    private static final Field LOG_MANAGER = field("logManager");
+    private static final Field BALLOT_BOX = field("ballotBox");
+    private static final Field ELECTION_TIMER = field("electionTimer");
+    private static final Field VOTE_TIMER = field("voteTimer");
+    private static final Field TERM = field("currTerm");
+    private static final Field LEADER_HEARD_AT = field("lastLeaderTimestamp");
+
+    static {
+        ThreadPoolsFactory.registerThreadPool(GROUP, THREADS);
+    }
+
+    private final RaftConfig config;
+    private final NodeImpl node;
+    private final AtomicReference<LogId> knownCommit = new AtomicReference<>(new LogId());
+    private volatile Roster roster;
+    private volatile boolean started;
+
+    Engine(RaftConfig config) {
+        this.config = config;
+        this.node = new NodeImpl(GROUP, Peers.peer(config.self));
+        this.roster = Roster.ofVoters(config.founders);
+    }
+
+    void start(NodeOptions options) {
+        NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
+        checkState(node.init(options), "The log in %s is damaged; the lines logged before say how", config.directory);
+        started = true;
+        refreshRoster();
+        // Left alone, JRaft looks for a silent leader only once in each election timeout, and never does on a node that
+        // started as a non-voter.
+        RepeatedTimer silenceCheck = (RepeatedTimer) read(ELECTION_TIMER);
+        silenceCheck.reset(SILENCE_CHECK_MILLIS);
+        silenceCheck.start();
+    }
+
+    NodeImpl node() {
+        return node;
+    }
+
+    /** The members as of the last refresh, or the founders until the log names any. */
+    Roster roster() {
+        return roster;
+    }
+
+    synchronized Roster refreshRoster() {
+        Roster latest = Peers.roster(node.getCurrentConf());
+        if (!latest.voters().isEmpty()) {
+            roster = latest;
+        }
+        return roster;
+    }
+
+    long term() {
+        return (long) read(TERM);
+    }
+
+    long commitIndex() {
+        return ((BallotBox) read(BALLOT_BOX)).getLastCommittedIndex();
+    }
+
+    /** The last entry of the log, which may not be on disk yet. */
+    LogId lastEntry() {
+        return log().getLastLogId(false).copy();
+    }
+
+    /** Returns once every entry so far is on disk. */
+    void flush() {
+        log().getLastLogId(true);
+    }
+
+    /** Lets a follower apply up to an entry that the leader has committed, without waiting for a heartbeat. */
+    void learnCommit(LogId committed) {
+        knownCommit.accumulateAndGet(committed, Comparators::max);
+        applyKnownCommit();
+    }
+
+    /** A log that holds an entry of the same index and term holds the same entries before it. */
+    void applyKnownCommit() {
+        LogId known = knownCommit.get();
+        if (known.getIndex() > commitIndex() && log().getTerm(known.getIndex()) == known.getTerm()) {
+            ((BallotBox) read(BALLOT_BOX)).setLastCommittedIndex(known.getIndex());
+        }
+    }
+
+    /** The last committed entry, once a majority has confirmed after this call that this node still leads a term. */
+    CompletableFuture<LogId> confirmCommit(long term) {
+        CompletableFuture<LogId> index = new CompletableFuture<>();
+        ReadIndexRequest request = ReadIndexRequest.newBuilder()
+                .setGroupId(GROUP)
+                .setServerId(node.getServerId().toString())
+                .build();
+        node.handleReadIndexRequest(request, new RpcResponseClosureAdapter<ReadIndexResponse>() {
+            @Override
+            public void run(Status status) {
+                if (status.isOk() && getResponse().getSuccess() && term() == term) {
+                    index.complete(new LogId(getResponse().getIndex(), term));
+                } else {
+                    index.completeExceptionally(new UnavailableException("No majority confirms this leader"));
+                }
+            }
+        });
+        return index;
+    }
+
+    /** Moves on to a term, if it is not past it, and durably uses up the vote that it may have cast there before. */
+    void spendVote(long term) {
+        String self = node.getServerId().toString();
+        node.handleRequestVoteRequest(RequestVoteRequest.newBuilder()
+                .setGroupId(GROUP)
+                .setServerId(self)
+                .setPeerId(self)
+                .setPreVote(false)
+                .setTerm(term)
+                .setLastLogTerm(Long.MAX_VALUE)
+                .setLastLogIndex(Long.MAX_VALUE)
+                .build());
+    }
+
+    /** Stops waiting for the leader. An election still needs a majority that has given up on it too. */
+    void giveUpOnLeader() {
+        try {
+            LEADER_HEARD_AT.setLong(node, Utils.monotonicMs() - config.electionTimeout.toMillis());
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** A split vote is retried soon, and each further failure waits twice as long, in case disks are slow. */
+    void paceBallot(long failedBallots) {
+        ((RepeatedTimer) read(VOTE_TIMER)).reset(FIRST_BALLOT_MILLIS << Math.clamp(failedBallots, 0, 4));
+    }
+
+    @Override
+    public void close() {
+        CountDownLatch stopped = new CountDownLatch(1);
+        node.shutdown(_ -> stopped.countDown());
+        // After a failed start, JRaft may never report that it has stopped.
+        Uninterruptibles.awaitUninterruptibly(stopped, started ? 10 : 1, SECONDS);
+    }
+
+    private LogManager log() {
+        return (LogManager) read(LOG_MANAGER);
+    }
+
+    private Object read(Field field) {
+        try {
+            return field.get(node);
+        } catch (IllegalAccessException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    private static Field field(String name) {
+        try {
+            Field field = NodeImpl.class.getDeclaredField(name);
+            field.setAccessible(true);
+            return field;
+        } catch (NoSuchFieldException e) {
+            throw new LinkageError("This version of JRaft has no field " + name, e);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.waybill.ledger.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.waybill.ledger.UnavailableException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/** One outgoing connection, and the calls that wait on it. Frames go out in the order of the calls. */
+final class Link extends SimpleChannelInboundHandler<Frame> {
+    private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
+    private final ChannelFuture connection;
+    private volatile long heardAt = System.nanoTime();
+    private volatile String failure = "The connection closed";
+
+    Link(Function<ChannelHandler, ChannelFuture> connect) {
+        connection = connect.apply(this);
+        connection.channel().closeFuture().addListener(_ -> calls.values().forEach(this::fail));
+    }
+
+    void tell(Frame frame) {
+        connection.addListener(_ -> {
+            if (connection.isSuccess()) {
+                var _ = connection.channel().writeAndFlush(frame);
+            }
+        });
+    }
+
+    void call(Frame frame, CompletableFuture<byte[]> reply) {
+        calls.put(frame.call(), reply);
+        var _ = reply.whenComplete((_, _) -> calls.remove(frame.call()));
+        if (isClosed()) {
+            fail(reply);
+        } else {
+            tell(frame);
+        }
+    }
+
+    long silentNanos() {
+        return System.nanoTime() - heardAt;
+    }
+
+    boolean isClosed() {
+        return connection.channel().closeFuture().isDone() || connection.cause() != null;
+    }
+
+    void close() {
+        var _ = connection.channel().close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+        heardAt = System.nanoTime();
+        CompletableFuture<byte[]> reply = calls.get(frame.call());
+        if (reply == null) {
+            return;
+        }
+        switch (frame.code()) {
+            case Frame.OK -> reply.complete(frame.body());
+            case Frame.REFUSED ->
+                reply.completeExceptionally(new IllegalArgumentException(new String(frame.body(), UTF_8)));
+            default -> reply.completeExceptionally(new UnavailableException(new String(frame.body(), UTF_8)));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failure = cause.toString();
+        close();
+    }
+
+    private void fail(CompletableFuture<byte[]> reply) {
+        Throwable cause = connection.cause();
+        reply.completeExceptionally(new UnavailableException(cause == null ? failure : cause.toString()));
+    }
+}

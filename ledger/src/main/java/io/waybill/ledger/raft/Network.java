@@ -1,0 +1,174 @@
+package io.waybill.ledger.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.Topic.Lane;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** This node's connections to the others. Nothing here blocks its caller, whatever state a peer is in. */
+final class Network implements AutoCloseable {
+    private static final long SILENCE_NANOS = SECONDS.toNanos(1);
+
+    private record Route(Member peer, Lane lane) {}
+
+    private final RaftConfig config;
+    private final LongSupplier cluster;
+    private final @Nullable SslContext clientTls;
+    private final @Nullable SslContext serverTls;
+    private final EventLoopGroup loops;
+    private final Map<Route, Link> links = new ConcurrentHashMap<>();
+    private final AtomicLong calls = new AtomicLong(Frame.NO_REPLY);
+
+    Network(RaftConfig config, LongSupplier cluster) {
+        this.config = config;
+        this.cluster = cluster;
+        this.clientTls = config.tls == null ? null : tls(config.tls, false);
+        this.serverTls = config.tls == null ? null : tls(config.tls, true);
+        this.loops = new MultiThreadIoEventLoopGroup(
+                4, new DefaultThreadFactory("raft-network", true), NioIoHandler.newFactory());
+    }
+
+    void listen(Dispatcher dispatcher) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(loops)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(pipeline(serverTls, config.self, dispatcher))
+                .bind(config.self.host(), config.self.raftPort())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalStateException(
+                    "Cannot listen for other nodes on %s port %d: %s"
+                            .formatted(config.self.host(), config.self.raftPort(), bound.cause()),
+                    bound.cause());
+        }
+    }
+
+    /** Sends a message that may be lost. */
+    void tell(Member peer, Topic topic, byte[] body) {
+        if (mayReach(peer)) {
+            link(peer, topic).tell(frame(peer, topic, Frame.NO_REPLY, body));
+        }
+    }
+
+    /** The reply completes on a network thread. */
+    CompletableFuture<byte[]> call(Member peer, Topic topic, byte[] body, long timeoutMillis) {
+        if (!mayReach(peer)) {
+            return CompletableFuture.failedFuture(new UnavailableException("No route to " + peer.id()));
+        }
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        link(peer, topic).call(frame(peer, topic, calls.incrementAndGet(), body), reply);
+        var _ = reply.orTimeout(timeoutMillis, MILLISECONDS).whenComplete((_, failure) -> {
+            if (failure instanceof TimeoutException) {
+                hangUpIfSilent(peer);
+            }
+        });
+        return reply;
+    }
+
+    /** Calls peers at once, and waits for those that answer in time. */
+    Map<Member, byte[]> callAll(Collection<Member> peers, Topic topic, byte[] body, long timeoutMillis) {
+        Map<Member, byte[]> replies = new ConcurrentHashMap<>();
+        peers.stream()
+                .map(peer -> call(peer, topic, body, timeoutMillis)
+                        .thenAccept(reply -> replies.put(peer, reply))
+                        .exceptionally(_ -> null))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return replies;
+    }
+
+    @Override
+    public void close() {
+        loops.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(5, SECONDS);
+    }
+
+    /** Frees what is queued for a frozen peer, and after a partition spares the wait for TCP's next retransmission. */
+    private void hangUpIfSilent(Member peer) {
+        Link control = links.get(new Route(peer, Lane.CONTROL));
+        if (control != null && control.silentNanos() > SILENCE_NANOS) {
+            for (Lane lane : Lane.values()) {
+                Link link = links.remove(new Route(peer, lane));
+                if (link != null) {
+                    link.close();
+                }
+            }
+        }
+    }
+
+    private boolean mayReach(Member peer) {
+        return !loops.isShuttingDown() && (peer.equals(config.self) || config.mayReach.test(peer.id()));
+    }
+
+    private Frame frame(Member peer, Topic topic, long call, byte[] body) {
+        return new Frame(topic.code, call, cluster.getAsLong(), config.self.id(), peer.id(), body);
+    }
+
+    private Link link(Member peer, Topic topic) {
+        return links.compute(
+                new Route(peer, topic.lane),
+                (_, link) -> link == null || link.isClosed() ? new Link(handler -> connect(peer, handler)) : link);
+    }
+
+    private ChannelFuture connect(Member peer, ChannelHandler handler) {
+        return new Bootstrap()
+                .group(loops)
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1000)
+                .handler(pipeline(clientTls, peer, handler))
+                .connect(peer.host(), peer.raftPort());
+    }
+
+    private static ChannelHandler pipeline(@Nullable SslContext tls, Member listener, ChannelHandler handler) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                if (tls != null) {
+                    channel.pipeline().addLast(tls.newHandler(channel.alloc(), listener.host(), listener.raftPort()));
+                }
+                Frame.addCodec(channel.pipeline());
+                channel.pipeline().addLast(handler);
+            }
+        };
+    }
+
+    private static SslContext tls(RaftConfig.Tls files, boolean server) {
+        var chain = files.certificateChain().toFile();
+        var key = files.privateKey().toFile();
+        try {
+            SslContextBuilder builder = server
+                    ? SslContextBuilder.forServer(chain, key).clientAuth(ClientAuth.REQUIRE)
+                    : SslContextBuilder.forClient().keyManager(chain, key);
+            return builder.trustManager(files.authority().toFile()).build();
+        } catch (SSLException | IllegalArgumentException e) {
+            throw new IllegalStateException("Cannot set up TLS between nodes: " + e.getMessage(), e);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package io.waybill.ledger.raft;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What a node says of itself when another asks.
+ *
+ * @param trusted whether its disk is known to hold all that it ever acknowledged
+ * @param ready whether it is trusted, in touch with a leader and caught up
+ * @param mark how far its disk has certainly got
+ * @param askersMark how far the asker once said that its own disk had got
+ */
+record Profile(
+        long cluster,
+        boolean trusted,
+        boolean ready,
+        long term,
+        LogId lastEntry,
+        LogId mark,
+        LogId askersMark,
+        long wallMillis,
+        long ledgerMillis,
+        List<Member> voters) {
+    byte[] pack() {
+        Packer out = new Packer().fixed(cluster).flag(trusted).flag(ready).number(term);
+        Stream.of(lastEntry, mark, askersMark).forEach(id -> LogIds.write(id, out));
+        out.fixed(wallMillis).fixed(ledgerMillis).number(voters.size());
+        voters.forEach(voter -> out.text(voter.toString()));
+        return out.pack();
+    }
+
+    static Profile unpack(byte[] bytes) {
+        Unpacker in = new Unpacker(bytes);
+        return new Profile(
+                in.fixed(),
+                in.flag(),
+                in.flag(),
+                in.number(),
+                LogIds.read(in),
+                LogIds.read(in),
+                LogIds.read(in),
+                in.fixed(),
+                in.fixed(),
+                Stream.generate(in::text).limit(in.count()).map(Member::parse).toList());
+    }
+}

@@ -1,0 +1,102 @@
+package io.waybill.ledger.raft;
+
+import com.alipay.sofa.jraft.rpc.RaftServerService;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.google.protobuf.Message;
+import io.waybill.ledger.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes other nodes' Raft requests to JRaft, as far as the disk guard allows. */
+final class RaftAnswers {
+    private interface Work extends Function<RpcRequestClosure, @Nullable Message> {}
+
+    private final Engine engine;
+    private final RaftServerService service;
+    private final DiskGuard guard;
+    private final Leadership leadership;
+
+    RaftAnswers(Engine engine, DiskGuard guard, Leadership leadership) {
+        this.engine = engine;
+        this.service = engine.node();
+        this.guard = guard;
+        this.leadership = leadership;
+    }
+
+    void serve(Dispatcher dispatcher) {
+        dispatcher.answer(Topic.APPEND, (_, body) -> append(AppendEntriesRequest.parseFrom(body)));
+        dispatcher.answer(Topic.HEARTBEAT, (_, body) -> append(AppendEntriesRequest.parseFrom(body)));
+        dispatcher.answer(Topic.VOTE, (_, body) -> vote(RequestVoteRequest.parseFrom(body)));
+        dispatcher.answer(Topic.TAKE_OVER, (_, body) -> takeOver(TimeoutNowRequest.parseFrom(body)));
+        dispatcher.answer(Topic.INSTALL, (_, body) -> install(InstallSnapshotRequest.parseFrom(body)));
+        dispatcher.answer(Topic.FILE, (_, body) -> file(GetFileRequest.parseFrom(body)));
+    }
+
+    /** Stays on the network thread, which keeps a leader's requests in order. */
+    private CompletableFuture<byte[]> append(AppendEntriesRequest request) {
+        require(guard.mayFollow());
+        leadership.heard(request.getTerm(), request.getServerId(), request.getCommittedIndex());
+        CompletableFuture<byte[]> reply = run(done -> service.handleAppendEntriesRequest(request, done));
+        engine.applyKnownCommit();
+        return reply;
+    }
+
+    private CompletableFuture<byte[]> vote(RequestVoteRequest request) {
+        require(guard.mayElect(request));
+        return runAside(_ -> request.getPreVote()
+                ? service.handlePreVoteRequest(request)
+                : service.handleRequestVoteRequest(request));
+    }
+
+    private CompletableFuture<byte[]> takeOver(TimeoutNowRequest request) {
+        require(guard.isTrusted());
+        return runAside(done -> service.handleTimeoutNowRequest(request, done));
+    }
+
+    private CompletableFuture<byte[]> install(InstallSnapshotRequest request) {
+        require(guard.mayFollow());
+        return runAside(done -> service.handleInstallSnapshot(request, done));
+    }
+
+    private CompletableFuture<byte[]> file(GetFileRequest request) {
+        return runAside(done -> FileService.getInstance().handleGetFile(request, done));
+    }
+
+    private static void require(boolean allowed) {
+        if (!allowed) {
+            throw new UnavailableException("This node is not yet sure of its disk");
+        }
+    }
+
+    private static CompletableFuture<byte[]> runAside(Work work) {
+        return CompletableFuture.supplyAsync(() -> run(work), Engine.THREADS).thenCompose(reply -> reply);
+    }
+
+    /** JRaft either returns its response or sends it later. */
+    private static CompletableFuture<byte[]> run(Work work) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
+        RpcRequestClosure done = new RpcRequestClosure(null) {
+            @Override
+            public void sendResponse(Message response) {
+                if (response instanceof ErrorResponse error) {
+                    reply.completeExceptionally(new UnavailableException(error.getErrorMsg()));
+                } else {
+                    reply.complete(response.toByteArray());
+                }
+            }
+        };
+        Message response = work.apply(done);
+        if (response != null) {
+            done.sendResponse(response);
+        }
+        return reply;
+    }
+}

@@ -1,0 +1,146 @@
+package io.waybill.ledger.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RaftRpcFactory;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.alipay.sofa.jraft.rpc.RpcServer;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.SPI;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import com.google.protobuf.Parser;
+import io.waybill.ledger.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries JRaft's requests over our {@link Network}; {@link RaftAnswers} is the other end. Every peer counts as
+ * connected, because JRaft would otherwise wait for a frozen one while it holds its lock, in the midst of an election.
+ */
+final class RaftCalls implements RpcClient {
+    /** How JRaft, which finds its transport in a global registry, is led to one node's network. */
+    static final class Options extends NodeOptions {
+        private final Network network;
+        private final Predicate<RequestVoteRequest> mayStand;
+
+        Options(Network network, Predicate<RequestVoteRequest> mayStand) {
+            this.network = network;
+            this.mayStand = mayStand;
+        }
+    }
+
+    /** Named in META-INF/services. */
+    @SPI(priority = 1)
+    public static final class Factory implements RaftRpcFactory {
+        @Override
+        public void registerProtobufSerializer(String className, Object... arguments) {}
+
+        @Override
+        public RpcClient createRpcClient(ConfigHelper<RpcClient> helper) {
+            return new RaftCalls();
+        }
+
+        @Override
+        public RpcServer createRpcServer(Endpoint endpoint, ConfigHelper<RpcServer> helper) {
+            throw new UnsupportedOperationException();
+        }
+    }
+
+    private static final int VOTE_TIMEOUT_MILLIS = 5000;
+    private static final int SLOWEST_BYTES_PER_MILLI = 2000;
+
+    private @Nullable Options options;
+
+    @Override
+    public boolean init(RpcOptions given) {
+        options = (Options) given;
+        return true;
+    }
+
+    @Override
+    public void invokeAsync(
+            Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
+        Message message = (Message) request;
+        Call call = new Call(Peers.member(endpoint), message, timeoutMillis);
+        CompletableFuture<? extends Message> response = switch (message) {
+            case AppendEntriesRequest append ->
+                send(call, isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser());
+            case RequestVoteRequest vote -> canvass(call.peer, vote);
+            case TimeoutNowRequest _ -> send(call, Topic.TAKE_OVER, TimeoutNowResponse.parser());
+            case InstallSnapshotRequest _ -> send(call, Topic.INSTALL, InstallSnapshotResponse.parser());
+            case GetFileRequest _ -> send(call, Topic.FILE, GetFileResponse.parser());
+            default -> CompletableFuture.failedFuture(new UnsupportedOperationException());
+        };
+        var _ = response.whenCompleteAsync(callback::complete, callback.executor());
+    }
+
+    private record Call(Member peer, Message request, long timeoutMillis) {}
+
+    private CompletableFuture<RequestVoteResponse> canvass(Member peer, RequestVoteRequest vote) {
+        return options().mayStand.test(vote)
+                ? send(new Call(peer, vote, VOTE_TIMEOUT_MILLIS), Topic.VOTE, RequestVoteResponse.parser())
+                : CompletableFuture.failedFuture(new UnavailableException("This node may not stand for election yet"));
+    }
+
+    private <T> CompletableFuture<T> send(Call call, Topic topic, Parser<T> parser) {
+        byte[] body = call.request.toByteArray();
+        long timeoutMillis = call.timeoutMillis + body.length / SLOWEST_BYTES_PER_MILLI;
+        return options().network.call(call.peer, topic, body, timeoutMillis).thenApply(reply -> {
+            try {
+                return parser.parseFrom(reply);
+            } catch (InvalidProtocolBufferException e) {
+                throw new IllegalStateException(e);
+            }
+        });
+    }
+
+    /** A heartbeat speaks only of entries that the follower has acknowledged, so it may overtake the others. */
+    private static boolean isHeartbeat(AppendEntriesRequest request) {
+        return request.getEntriesCount() == 0 && !request.hasData();
+    }
+
+    private Options options() {
+        return requireNonNull(options);
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint) {
+        return true;
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint endpoint, boolean createIfAbsent) {
+        return true;
+    }
+
+    @Override
+    public Object invokeSync(Endpoint endpoint, Object request, InvokeContext context, long timeoutMillis) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void closeConnection(Endpoint endpoint) {}
+
+    @Override
+    public void registerConnectEventListener(ReplicatorGroup replicators) {}
+
+    @Override
+    public void shutdown() {}
+}

@@ -1,0 +1,166 @@
+package io.waybill.ledger.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.Unpacker;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes reads linearizable with no lease: a reader waits until this node has applied what the leader had committed
+ * after the read began, and a majority has confirmed that leader. All who arrive during one question share the next.
+ */
+final class Reads {
+    private static final long QUESTION_TIMEOUT_MILLIS = 500;
+    private static final long UNKNOWN = Long.MAX_VALUE;
+
+    /** Readers who arrived together. */
+    private static final class Group {
+        final CompletableFuture<Void> current = new CompletableFuture<>();
+        final long startedAt = System.nanoTime();
+        long index = UNKNOWN;
+    }
+
+    private final RaftConfig config;
+    private final Engine engine;
+    private final Network network;
+    private final Leadership leadership;
+    private final Deque<Group> groups = new ArrayDeque<>();
+    private @Nullable Group joinable;
+    private volatile LogId applied = new LogId();
+    private long askingTerm;
+    private @Nullable String closed;
+
+    Reads(RaftConfig config, Engine engine, Network network, Leadership leadership) {
+        this.config = config;
+        this.engine = engine;
+        this.network = network;
+        this.leadership = leadership;
+    }
+
+    void serve(Dispatcher dispatcher) {
+        dispatcher.answer(
+                Topic.READ_INDEX,
+                (_, _) ->
+                        confirm().thenApply(id -> LogIds.write(id, new Packer()).pack()));
+    }
+
+    CompletableFuture<Void> sync() {
+        CompletableFuture<Void> current = join();
+        ask();
+        return current.copy();
+    }
+
+    /** A new leader is asked at once, without waiting for the old one's answer. */
+    void reached(LogId id) {
+        boolean newTerm = id.getTerm() != applied.getTerm();
+        applied = id;
+        release();
+        if (newTerm) {
+            ask();
+        }
+    }
+
+    /** Asks again after a failure, and fails those who have waited too long. */
+    void pulse() {
+        synchronized (this) {
+            joinable = null;
+            while (!groups.isEmpty() && System.nanoTime() - groups.getFirst().startedAt > config.patience.toNanos()) {
+                Group late = groups.remove();
+                String why = late.index == UNKNOWN ? "No majority of the nodes answered" : "This node did not catch up";
+                fail(late, why + " within " + config.patience.toSeconds() + " s");
+            }
+        }
+        ask();
+    }
+
+    synchronized void close(String reason) {
+        closed = reason;
+        groups.forEach(group -> fail(group, reason));
+        groups.clear();
+    }
+
+    private synchronized CompletableFuture<Void> join() {
+        if (closed != null) {
+            return CompletableFuture.failedFuture(new UnavailableException(closed));
+        }
+        if (joinable == null) {
+            joinable = new Group();
+            groups.add(joinable);
+        }
+        return joinable.current;
+    }
+
+    private void ask() {
+        long term = applied.getTerm();
+        Member leader = leadership.leaderOf(term);
+        List<Group> askers = leader == null ? List.of() : gather(term);
+        if (leader == null || askers.isEmpty()) {
+            return;
+        }
+        CompletableFuture<LogId> answer = leader.equals(config.self)
+                ? confirm().orTimeout(QUESTION_TIMEOUT_MILLIS, MILLISECONDS)
+                : network.call(leader, Topic.READ_INDEX, new byte[0], QUESTION_TIMEOUT_MILLIS)
+                        .thenApply(reply -> LogIds.read(new Unpacker(reply)));
+        var _ = answer.whenCompleteAsync((id, _) -> answered(term, askers, id), Engine.THREADS);
+    }
+
+    /** Those whom a question sent from now on will serve, unless one is already on its way to this term's leader. */
+    private synchronized List<Group> gather(long term) {
+        if (askingTerm >= term) {
+            return List.of();
+        }
+        List<Group> askers =
+                groups.stream().filter(group -> group.index == UNKNOWN).toList();
+        if (!askers.isEmpty()) {
+            askingTerm = term;
+            joinable = null;
+        }
+        return askers;
+    }
+
+    private void answered(long term, List<Group> askers, @Nullable LogId committed) {
+        synchronized (this) {
+            if (askingTerm == term) {
+                askingTerm = 0;
+            }
+            if (committed == null) {
+                return;
+            }
+            askers.forEach(group -> group.index = Math.min(group.index, committed.getIndex()));
+        }
+        engine.learnCommit(committed);
+        ask();
+        release();
+    }
+
+    private void release() {
+        List<Group> served = new ArrayList<>();
+        synchronized (this) {
+            while (!groups.isEmpty() && groups.getFirst().index <= applied.getIndex()) {
+                served.add(groups.remove());
+            }
+        }
+        served.forEach(group -> group.current.complete(null));
+    }
+
+    /** Runs on the leader. It answers only after its term's first tick, so that readers see the present time too. */
+    private CompletableFuture<LogId> confirm() {
+        long term = leadership.termLed();
+        if (term == 0 || term != applied.getTerm()) {
+            return CompletableFuture.failedFuture(new UnavailableException("This node does not lead"));
+        }
+        return engine.confirmCommit(term);
+    }
+
+    private static void fail(Group group, String reason) {
+        group.current.completeExceptionally(new UnavailableException(reason));
+    }
+}

@@ -1,0 +1,231 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.util.Utils;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.store.Store;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts the parts of one node together, and starts and stops them. */
+final class Replication implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
+    private static final Duration PULSE = Duration.ofMillis(25);
+    private static final long MAX_LAG_ENTRIES = 5000;
+
+    final Proposer proposer;
+    final Reads reads;
+    final Digests digests;
+    final Membership membership;
+
+    private final RaftConfig config;
+    private final DataDirectory directory;
+    private final Store store;
+    private final Network network;
+    private final Engine engine;
+    private final Leadership leadership;
+    private final LedgerClock clock = new LedgerClock(System::nanoTime);
+    private final Sequencer sequencer;
+    private final Applier applier;
+    private final Marks marks;
+    private final DiskGuard guard;
+    private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
+            4, Thread.ofPlatform().daemon().name("raft-chore-", 0).factory());
+    private final AtomicReference<@Nullable String> stopped = new AtomicReference<>();
+    private final AtomicBoolean closed = new AtomicBoolean();
+    private volatile boolean started;
+
+    private Replication(RaftConfig config, DataDirectory directory, Store store) {
+        this.config = config;
+        this.directory = directory;
+        this.store = store;
+        network = new Network(config, directory::cluster);
+        engine = new Engine(config);
+        leadership = new Leadership(config);
+        sequencer = new Sequencer(config.self, engine, network, leadership, clock);
+        proposer = new Proposer(sequencer::send, config.patience);
+        reads = new Reads(config, engine, network, leadership);
+        digests = new Digests(store, network, config.patience);
+        applier = new Applier(store, sequencer, proposer, reads, digests);
+        marks = new Marks(config, directory);
+        guard = new DiskGuard(config, directory, engine, marks);
+        membership = new Membership(config, engine, network, leadership);
+    }
+
+    static Replication start(RaftConfig config, DataDirectory directory, Store store) {
+        Replication replication = new Replication(config, directory, store);
+        try {
+            replication.startEngine();
+            replication.startTalking();
+            return replication;
+        } catch (RuntimeException e) {
+            String halted = replication.stopped.get();
+            replication.close();
+            throw halted == null ? e : new IllegalStateException(halted, e);
+        }
+    }
+
+    RaftStatus status() {
+        Member leader = stopped.get() == null ? leadership.leaderInTouch() : null;
+        return new RaftStatus(
+                leader == null ? null : leader.id(),
+                engine.roster(),
+                leadership.term(),
+                engine.commitIndex(),
+                applier.applied().getIndex(),
+                proposer.pending(),
+                problem());
+    }
+
+    void handOver() {
+        try {
+            if (stopped.get() == null) {
+                membership.handOver();
+            }
+        } catch (IllegalArgumentException | UnavailableException e) {
+            LOG.warn("Node {} stops without handing over: {}", config.self.id(), e.getMessage());
+        }
+    }
+
+    @Override
+    public void close() {
+        stop("This node is stopping");
+        if (!closed.getAndSet(true)) {
+            network.close();
+            engine.close();
+        }
+    }
+
+    private void startEngine() {
+        Checkpoints checkpoints = new Checkpoints(store);
+        if (store.timeMillis() > 0 && store.appliedIndex() == 0 && !Files.exists(directory.raft())) {
+            beginRestoredLog(checkpoints);
+        }
+        checkState(
+                store.appliedIndex() == 0 || directory.cluster() != DataDirectory.NONE,
+                "%s holds a ledger but does not say of which cluster. Start with an empty directory",
+                config.directory);
+        NodeOptions options = options(directory.raft());
+        options.setFsm(new Callbacks(applier, checkpoints, leadership, sequencer, this::halt));
+        engine.start(options);
+    }
+
+    private void beginRestoredLog(Checkpoints checkpoints) {
+        try {
+            Path draft = Files.createTempDirectory(config.directory, "raft-");
+            checkpoints.beginLog(options(draft));
+            Utils.atomicMoveFile(draft.toFile(), directory.raft().toFile(), true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private NodeOptions options(Path folder) {
+        return EngineSettings.apply(new RaftCalls.Options(network, this::mayStand), config, folder);
+    }
+
+    private void startTalking() {
+        Lookout lookout = new Lookout(config, directory, network, engine, guard, marks, clock);
+        Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt);
+        Dispatcher dispatcher = new Dispatcher(config, directory::cluster, this::heartbeatsEnded);
+        new RaftAnswers(engine, guard, leadership).serve(dispatcher);
+        new RosterChanges(engine, network).serve(dispatcher);
+        sequencer.serve(dispatcher);
+        reads.serve(dispatcher);
+        digests.serve(dispatcher);
+        lookout.serve(dispatcher, () -> problem() == null);
+        network.listen(dispatcher);
+        checkState(stopped.get() == null);
+        started = true;
+        every(Duration.ofMillis(100), lookout::look);
+        every(Duration.ofMillis(100), upkeep::tend);
+        every(Duration.ofSeconds(1), marks::publish);
+        every(PULSE, () -> {
+            clock.advanceTo(store.timeMillis());
+            sequencer.pulse();
+            proposer.pulse();
+            reads.pulse();
+            upkeep.watch(PULSE);
+        });
+    }
+
+    private void every(Duration period, Runnable chore) {
+        Runnable guarded = () -> {
+            try {
+                chore.run();
+            } catch (RuntimeException | Error e) {
+                halt(e instanceof IllegalStateException ? String.valueOf(e.getMessage()) : e.toString());
+            }
+        };
+        var _ = chores.scheduleWithFixedDelay(guarded, 0, period.toMillis(), MILLISECONDS);
+    }
+
+    private boolean mayStand(RequestVoteRequest ballot) {
+        if (!ballot.getPreVote()) {
+            engine.paceBallot(ballot.getTerm() - Math.max(leadership.term(), ballot.getLastLogTerm()) - 1);
+        }
+        return guard.mayElect(ballot);
+    }
+
+    /** A leader whose process has died closes its connections, and then there is no need to wait out its silence. */
+    private void heartbeatsEnded(String peer) {
+        Member leader = leadership.leaderInTouch();
+        if (leader != null && leader.id().equals(peer)) {
+            engine.giveUpOnLeader();
+        }
+    }
+
+    private @Nullable String problem() {
+        String reason = stopped.get();
+        LogId applied = applier.applied();
+        if (reason != null) {
+            return reason;
+        } else if (!guard.isTrusted()) {
+            return guard.doubt();
+        } else if (leadership.leaderInTouch() == null) {
+            return "It is not in touch with a leader";
+        } else if (applied.getTerm() < leadership.term()
+                || applied.getIndex() < leadership.leaderCommitIndex() - MAX_LAG_ENTRIES) {
+            return "It is catching up";
+        }
+        return null;
+    }
+
+    private void halt(String cause) {
+        long freeMegabytes = config.directory.toFile().getUsableSpace() >> 20;
+        String reason = "Node %s has halted. %s (%s has %d MB free)"
+                .formatted(config.self.id(), cause, config.directory, freeMegabytes);
+        if (stop(reason) && started) {
+            LOG.error(reason);
+            Engine.THREADS.execute(() -> {
+                network.close();
+                config.onHalt.accept(reason);
+            });
+        }
+    }
+
+    private boolean stop(String reason) {
+        boolean first = stopped.compareAndSet(null, reason);
+        if (first) {
+            chores.shutdown();
+            proposer.close(reason);
+            reads.close(reason);
+        }
+        return first;
+    }
+}
