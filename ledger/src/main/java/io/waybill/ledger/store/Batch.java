@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -26,6 +27,9 @@ final class Batch implements View {
 
     Batch(View base) {
         this.base = base;
+        for (Space space : Space.values()) {
+            changes.put(space, new TreeMap<>(Arrays::compareUnsigned));
+        }
     }
 
     void put(Space space, byte[] key, byte[] value) {
@@ -50,16 +54,20 @@ final class Batch implements View {
 
     /** New values by key. An empty one is a deletion. */
     NavigableMap<byte[], Optional<byte[]>> changes(Space space) {
-        return changes.computeIfAbsent(space, _ -> new TreeMap<>(Arrays::compareUnsigned));
+        return Objects.requireNonNull(changes.get(space));
     }
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
+        return get(space, key, base);
+    }
+
+    byte @Nullable [] get(Space space, byte[] key, View below) {
         Optional<byte[]> changed = changes(space).get(key);
         if (changed != null) {
             return changed.orElse(null);
         }
-        return inGap(space, key) ? null : base.get(space, key);
+        return inGap(space, key) ? null : below.get(space, key);
     }
 
     /** Scans the base in stretches, with one of this batch's changes after each. */

@@ -9,6 +9,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed class Replica permits Store {
     private static final long SWEEP_INTERVAL = Duration.ofMinutes(1).toMillis();
+    private static final int PARALLEL_FROM = 48;
 
     private final Backend backend;
     private final AtomicInteger digestsRunning = new AtomicInteger();
@@ -48,17 +50,19 @@ public sealed class Replica permits Store {
      * @return a verdict for each entry, or null for one that this replica had applied before the call
      */
     public synchronized List<@Nullable Verdict> apply(List<Entry> entries) {
+        ReadAhead stored = new ReadAhead(backend);
+        Iterator<Command> commands = decode(entries, stored).iterator();
         List<@Nullable Verdict> verdicts = new ArrayList<>(entries.size());
-        Batch batch = new Batch(backend);
+        Batch batch = new Batch(stored);
         Position at = position;
         for (Entry entry : entries) {
+            Command command = commands.next();
             if (entry.index() <= position.index()) {
                 verdicts.add(null);
-                continue;
+            } else {
+                at = at.after(entry);
+                verdicts.add(decide(command, batch, at));
             }
-            at = at.after(entry);
-            boolean tick = !entry.command().hasRemaining();
-            verdicts.add(tick ? new Verdict.Applied() : decide(Commands.decode(entry.command()), batch, at));
         }
         at.writeTo(batch);
         advanceTime(at.timeMillis());
@@ -117,6 +121,24 @@ public sealed class Replica permits Store {
     /** Takes up a backend whose content was replaced. */
     final synchronized void reload() {
         position = Position.of(backend);
+    }
+
+    /** A large batch is decoded on many threads, which also fetch what deciding it is going to read. */
+    private List<Command> decode(List<Entry> entries, ReadAhead stored) {
+        if (entries.size() < PARALLEL_FROM) {
+            return entries.stream().map(Entry::decode).toList();
+        }
+        return entries.parallelStream()
+                .map(entry -> {
+                    Command command = entry.decode();
+                    Position at = position.after(entry);
+                    if (command.claim() != null) {
+                        KeyRecords.judge(stored, command.claim().key(), at);
+                    }
+                    command.conditions().forEach(condition -> condition.holds(new RowsOf(stored, at::timeMillis)));
+                    return command;
+                })
+                .toList();
     }
 
     private static Verdict decide(Command command, Batch batch, Position at) {

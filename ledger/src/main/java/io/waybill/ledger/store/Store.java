@@ -15,15 +15,18 @@ public final class Store extends Replica implements AutoCloseable {
     public record Stats(long keys, long keyBytes, long keyMemoryBytes, long notes, long noteBytes, long rowBytes) {}
 
     private final DiskBackend disk;
+    private final WriteBehind writes;
 
-    private Store(DiskBackend disk) {
-        super(disk);
+    private Store(DiskBackend disk, WriteBehind writes) {
+        super(writes);
+        this.writes = writes;
         this.disk = disk;
     }
 
     /** Opens the store in a directory, or creates an empty one. */
     public static Store open(Path directory) {
-        return new Store(new DiskBackend(directory));
+        DiskBackend disk = new DiskBackend(directory);
+        return new Store(disk, new WriteBehind(disk));
     }
 
     /** Reads every block of a checkpoint against its checksum, changing nothing, and says what it holds. */
@@ -59,11 +62,13 @@ public final class Store extends Replica implements AutoCloseable {
      * so call it beside {@link #apply}: it then holds one position, at or after that of the call.
      */
     public void checkpoint(Path directory) {
+        writes.drain();
         disk.use(database -> database.checkpoint(directory));
     }
 
     /** Replaces the content with that of a checkpoint on the same file system, which is left as it is. */
     public synchronized void install(Path checkpoint) {
+        writes.drain();
         disk.replace(checkpoint, true, staged -> advanceTime(Position.of(staged).timeMillis()));
         reload();
     }
@@ -87,6 +92,7 @@ public final class Store extends Replica implements AutoCloseable {
 
     @Override
     public synchronized void close() {
+        writes.close();
         disk.close();
     }
 }

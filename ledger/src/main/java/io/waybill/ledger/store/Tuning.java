@@ -59,7 +59,10 @@ final class Tuning {
         return ColumnFamilyOptions.getColumnFamilyOptionsFromProps(keepAnyGain)
                 .setTableFormatConfig(table)
                 .setCompressionType(CompressionType.LZ4_COMPRESSION)
-                .setMaxWriteBufferNumber(4)
+                // Inserting is bound by cache misses, so small write buffers are faster.
+                .setWriteBufferSize(16 * MIB)
+                .setMaxWriteBufferNumber(6)
+                .setLevel0FileNumCompactionTrigger(8)
                 .setMemtablePrefixBloomSizeRatio(0.02)
                 .setMemtableWholeKeyFiltering(true);
     }

@@ -7,7 +7,6 @@ import io.waybill.ledger.Command.Claim;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Verdict;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -16,8 +15,8 @@ import java.util.random.RandomGenerator;
 /** A log and a clock for one replica. */
 final class Driver {
     static final long EPOCH = 1_800_000_000_000L;
-    static final long DAY = Duration.ofDays(1).toMillis();
-    static final long HOUR = Duration.ofHours(1).toMillis();
+    static final long HOUR = 3_600_000;
+    static final long DAY = 24 * HOUR;
 
     final Replica replica;
     long now = EPOCH;

@@ -42,7 +42,7 @@ class ModelTest {
             for (int round = 1, index = 0; round <= 600; round++) {
                 List<Entry> entries = new ArrayList<>();
                 List<Verdict> expected = new ArrayList<>();
-                for (int left = 1 + random.nextInt(12); left > 0; left--) {
+                for (int left = 1 + random.nextInt(round % 20 == 0 ? 120 : 12); left > 0; left--) {
                     long time = model.now + (random.nextInt(4) == 0 ? random.nextInt(-2, 3) * HOUR / 4 : 0);
                     Command command = command();
                     entries.add(Driver.entry(++index, time, command));

@@ -15,24 +15,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The figures in docs/storage-format.md. It runs only when named: {@code -Dtest=StoreBenchmark -Dkeys=50000000}. */
+/** The figures in docs/storage-format.md. It runs only when named: {@code -Dtest=StoreBenchmark}. */
 class StoreBenchmark {
-    private static final long KEYS = Long.getLong("keys", 0);
-    private static final int COMMANDS = Integer.getInteger("commands", 1_500_000);
-    private static final int BATCH = Integer.getInteger("batch", 64);
+    private static final long KEYS = Long.getLong("keys", 10_000_000);
+    private static final int COMMANDS = Integer.getInteger("commands", 1_000_000);
+    private static final int BATCH = Integer.getInteger("batch", 256);
     private static final int TABLES = 30_000;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final long[] versions = new long[TABLES];
 
     @Test
-    void measure(@TempDir Path directory) {
+    void aDayOfKeys(@TempDir Path directory) {
         long start = System.nanoTime();
         KeyLoader.load(List.of(directory), KEYS, StoreBenchmark::aged, _ -> {});
         System.out.printf("loaded %,d keys in %.1f s%n", KEYS, secondsSince(start));
@@ -63,19 +65,50 @@ class StoreBenchmark {
         }
     }
 
+    /** Three days of keys and notes, one key in a thousand decided late, with the clock running as fast as they go in. */
+    @Test
+    void levelsOff(@TempDir Path directory) {
+        long perHour = KEYS / 24;
+        try (Store store = Store.open(directory)) {
+            Driver log = new Driver(store);
+            for (int hour = 0; hour < 72; hour++) {
+                for (long n = 0; n < perHour; n += BATCH) {
+                    log.now = EPOCH + hour * HOUR + n * HOUR / perHour;
+                    assertThat(Set.copyOf(log.apply(Stream.generate(() -> keyAndNote(log.now))
+                                    .limit(BATCH)
+                                    .toList())))
+                            .containsOnly(new Verdict.Applied());
+                }
+                Store.Stats stats = store.stats();
+                System.out.printf(
+                        "hour %d: %.1f hours of keys, %.1f of notes, %s%n",
+                        hour + 1, (double) stats.keys() / perHour, (double) stats.notes() / perHour, stats);
+            }
+            time("absent note", _ -> store.rows().note(Driver.bytes(17, random)));
+        }
+    }
+
+    private Command keyAndNote(long now) {
+        UUID key = Driver.key(now - random.nextLong(random.nextInt(1000) == 0 ? DAY : 2000), random);
+        return new Command(
+                claim(key, random),
+                List.of(),
+                List.of(new Edit.Note(Driver.bytes(17, random), Driver.bytes(16, random))));
+    }
+
     /** Four hours of commits in ledger time, so that the oldest keys expire meanwhile. */
     private void apply(Store store) {
+        List<Entry> log = new ArrayList<>();
+        for (long n = 0; n < COMMANDS; n++) {
+            long now = EPOCH + n * 4 * HOUR / COMMANDS;
+            log.add(Driver.entry(n + 2, now, commit(random.nextInt(TABLES), now)));
+        }
         long[] nanos = new long[COMMANDS / BATCH];
         for (int batch = 0; batch < nanos.length; batch++) {
-            List<Entry> entries = new ArrayList<>();
-            for (long n = (long) batch * BATCH; entries.size() < BATCH; n++) {
-                long now = EPOCH + n * 4 * HOUR / COMMANDS;
-                entries.add(Driver.entry(n + 2, now, commit(random.nextInt(TABLES), now)));
-            }
             long start = System.nanoTime();
-            List<Verdict> verdicts = store.apply(entries);
+            assertThat(Set.copyOf(store.apply(log.subList(batch * BATCH, (batch + 1) * BATCH))))
+                    .containsOnly(new Verdict.Applied());
             nanos[batch] = System.nanoTime() - start;
-            assertThat(verdicts).containsOnly(new Verdict.Applied());
         }
         System.out.printf("%,.0f commands/s%n", COMMANDS / (Arrays.stream(nanos).sum() / 1e9));
         report("batch of " + BATCH, nanos);
