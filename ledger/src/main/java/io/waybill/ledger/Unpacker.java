@@ -3,6 +3,9 @@ package io.waybill.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 
 /** Reads what a {@link Packer} wrote, in the same order. */
 public final class Unpacker {
@@ -60,6 +63,15 @@ public final class Unpacker {
 
     public byte[] rest() {
         return raw(buffer.remaining());
+    }
+
+    /** Reads items of one kind until the bytes run out. */
+    public <T> List<T> untilEnd(Function<Unpacker, T> item) {
+        List<T> items = new ArrayList<>();
+        while (hasMore()) {
+            items.add(item.apply(this));
+        }
+        return items;
     }
 
     public boolean hasMore() {

@@ -1,0 +1,199 @@
+package io.waybill.catalog;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.waybill.catalog.keys.Decider;
+import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.Fingerprint;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Ticket;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Listing;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.TableNames;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.turns.Turns;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.Manifests;
+import java.io.IOException;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One node's catalog. Every node gives the right answer to every request; sending a request to the owner of its
+ * {@linkplain #routeOf table} only makes that quick.
+ */
+public final class Catalog {
+    private static final int MAX_JSON_DEPTH = 200;
+    private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+    private static final ObjectMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+                    .streamReadConstraints(StreamReadConstraints.builder()
+                            .maxNestingDepth(MAX_JSON_DEPTH)
+                            .build())
+                    .build())
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS, DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .build();
+
+    private final Ledger ledger;
+    private final Decider decider;
+    private final Turns turns;
+    private final TableWrites writes;
+    private final TableReads reads;
+    private final Janitor janitor;
+
+    /** @param toOwner serves a request of the catalog's own at the owner of its table */
+    public Catalog(Ledger ledger, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
+        Warehouse warehouse =
+                new Warehouse(io, settings.warehouses(), settings.checkDataFiles(), new Parallel(platform));
+        Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
+        this.ledger = ledger;
+        this.decider = new Decider(ledger, settings.maxInFlight());
+        this.turns = new Turns(ledger, platform, toOwner);
+        Pipeline pipeline = new Pipeline(ledger, warehouse, turns, platform, settings.cacheBytes() * 2 / 3);
+        this.writes = new TableWrites(ledger, decider, pipeline, manifests, platform.random());
+        this.reads = new TableReads(ledger, pipeline, turns, warehouse);
+        this.janitor = new Janitor(ledger, pipeline, warehouse);
+    }
+
+    /** The table whose owner should serve a request, or null if any node will do. */
+    public static @Nullable TableIdentifier routeOf(Request request) {
+        try {
+            return switch (request.operation()) {
+                case LOAD_TABLE, LOAD_CHANGES, COMMIT_TABLE, APPEND, UNREGISTER_TABLE, TURN -> request.table();
+                case CREATE_TABLE, REGISTER_TABLE ->
+                    TableIdentifier.of(
+                            request.namespace(), peek(request, "/name").asText());
+                case COMMIT_TRANSACTION -> TableIdentifierParser.fromJson(peek(request, "/table-changes/0/identifier"));
+                default -> null;
+            };
+        } catch (IOException | RuntimeException _) {
+            return null; // Whichever node gets a malformed request refuses it.
+        }
+    }
+
+    /** Serves a request on the calling thread, which it may block for seconds. */
+    public Reply handle(Request request) {
+        try {
+            return request.operation().mutates() ? change(request) : read(request);
+        } catch (Refusal refusal) {
+            Reply reply = Replies.refusal(refusal);
+            return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
+        } catch (UnavailableException | StorageException e) {
+            return Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            LOG.error("{} failed", request.operation(), e);
+            return Reply.error(Problem.INTERNAL, "The node failed unexpectedly; its log has the cause");
+        }
+    }
+
+    /** Does this node's share of the background work. Call it about every half minute. */
+    public void sweep(Predicate<TableIdentifier> owns) {
+        try {
+            janitor.sweep(owns);
+        } catch (UnavailableException e) {
+            LOG.debug("The sweep stopped early", e);
+        } catch (RuntimeException e) {
+            LOG.error("The sweep failed", e);
+        }
+    }
+
+    private Reply read(Request request) {
+        return switch (request.operation()) {
+            case LOAD_TABLE -> reads.load(request);
+            case LOAD_CHANGES -> reads.changes(request);
+            case TABLE_EXISTS -> reads.exists(request);
+            case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
+            case LIST_NAMESPACES -> synced(rows -> Namespaces.list(rows, request));
+            case LOAD_NAMESPACE -> synced(rows -> Namespaces.load(rows, request.namespace()));
+            case NAMESPACE_EXISTS -> synced(rows -> Namespaces.exists(rows, request.namespace()));
+            case LOOK_UP_KEY ->
+                Reply.json(decider.lookUp(request.name(), request.caller().principal()));
+            case TURN -> turns.handle(request);
+            default -> throw new IllegalArgumentException(request.operation() + " is not a read");
+        };
+    }
+
+    private Reply change(Request request) {
+        Body body = Body.parse(request.body());
+        Decision decision = decider.decide(
+                request.caller(),
+                Fingerprint.of(request, body.json()),
+                TableWrites.snapshotMillis(body.json()),
+                ticket -> propose(request, body, ticket));
+        return Replies.of(request.operation(), decision, reads);
+    }
+
+    private Decision propose(Request request, Body body, Ticket ticket) {
+        Function<Function<Transaction, Outcome>, Decision> transact = work -> decider.transact(ticket, work);
+        return switch (request.operation()) {
+            case APPEND -> writes.append(request, body.require(), ticket);
+            case COMMIT_TABLE -> writes.commitTable(request, body.require(), ticket);
+            case COMMIT_TRANSACTION -> writes.commitTransaction(request, body.require(), ticket);
+            case CREATE_TABLE -> writes.create(request, body.require(), ticket);
+            case REGISTER_TABLE -> writes.register(request, body.require(), ticket);
+            case UNREGISTER_TABLE -> writes.unregister(request, ticket);
+            case RENAME_TABLE -> transact.apply(rows -> TableNames.rename(rows, body.require()));
+            case DROP_TABLE ->
+                transact.apply(
+                        rows -> TableNames.drop(rows, request.table(), request.flag("purgeRequested"), ledger.now()));
+            case UNDROP_TABLE -> transact.apply(rows -> TableNames.undrop(rows, request.table(), ledger));
+            case CREATE_NAMESPACE -> transact.apply(rows -> Namespaces.create(rows, body.require()));
+            case UPDATE_NAMESPACE ->
+                transact.apply(rows -> Namespaces.update(rows, request.namespace(), body.require()));
+            case DROP_NAMESPACE -> transact.apply(rows -> Namespaces.drop(rows, request.namespace()));
+            default -> throw new IllegalArgumentException(request.operation() + " is not a change");
+        };
+    }
+
+    private Reply synced(Function<Rows, Reply> reader) {
+        Parallel.await(ledger.sync());
+        return ledger.read(reader);
+    }
+
+    private static JsonNode peek(Request request, String pointer) throws IOException {
+        return JSON.reader()
+                .at(pointer)
+                .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                .readTree(request.body());
+    }
+
+    /** A body that is not JSON is refused under the request's key like anything else, so the complaint waits. */
+    private record Body(@Nullable JsonNode json, String complaint) {
+        static Body parse(byte[] bytes) {
+            try {
+                JsonNode json = JSON.readTree(bytes);
+                return new Body(json.isObject() ? json : null, "it is not an object");
+            } catch (IOException e) {
+                return new Body(
+                        null, e instanceof JsonProcessingException cause ? cause.getOriginalMessage() : e.toString());
+            }
+        }
+
+        JsonNode require() {
+            if (json == null) {
+                throw Refusal.badRequest("The body must be a JSON object: " + complaint);
+            }
+            return json;
+        }
+    }
+}

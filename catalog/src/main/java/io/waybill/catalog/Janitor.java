@@ -1,0 +1,170 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Expiry;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.Head;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work that no request waits for: recent metadata files, snapshot expiry, garbage, and the end of dropped tables. */
+final class Janitor {
+    /** Storage holds a plain Iceberg version of each table that is at most about this much behind. */
+    private static final Duration MAX_UNFILED = Duration.ofMinutes(3);
+
+    private static final Duration DROPPED_RETENTION = Ledger.KEY_LIFETIME.plusHours(1);
+    private static final int TABLES_AT_ONCE = 4;
+    private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
+    private static final int GARBAGE_PER_COMMAND = 32;
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Warehouse warehouse;
+
+    Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.warehouse = warehouse;
+    }
+
+    /** Does this node's share. Two nodes that both take on a piece of work do no harm. */
+    void sweep(Predicate<TableIdentifier> owns) {
+        Parallel.await(ledger.sync());
+        List<Runnable> jobs = new ArrayList<>();
+        Changed.forEach(ledger.rows(), table -> {
+            if (owns.test(table.name())) {
+                jobs.add(() -> tend(table));
+            }
+        });
+        long droppedBefore = ledger.now() - DROPPED_RETENTION.toMillis();
+        Dropped.forEach(ledger.rows(), table -> {
+            if (table.atMillis() < droppedBefore && owns.test(table.name())) {
+                jobs.add(() -> erase(table));
+            }
+        });
+        List<Map.Entry<byte[], String>> garbage = new ArrayList<>();
+        Garbage.scanDue(ledger.rows(), ledger.now(), (key, location) -> {
+            if (owns.test(TableIdentifier.of(location))) {
+                garbage.add(Map.entry(key, location));
+            }
+            return garbage.size() < MAX_GARBAGE_PER_SWEEP;
+        });
+        Lists.partition(garbage, GARBAGE_PER_COMMAND).forEach(files -> jobs.add(() -> delete(files)));
+        Lists.partition(jobs, TABLES_AT_ONCE)
+                .forEach(some -> warehouse.parallel().forEach(some, Janitor::attempt));
+    }
+
+    private static void attempt(Runnable job) {
+        try {
+            job.run();
+        } catch (Refusal | StorageException e) {
+            LOG.warn(
+                    "Maintenance failed and will be tried again: {}",
+                    MetadataJson.quote(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void tend(Changed changed) {
+        long tableId = changed.tableId();
+        TableState table = pipeline.committed(tableId);
+        if (table == null) {
+            return;
+        }
+        // A dropped table stays as it is, in case it is brought back or registered elsewhere.
+        boolean named = Objects.equals(Names.tableId(ledger.rows().get(Names.key(changed.name()))), tableId);
+        Predicate<Definition> expires =
+                Namespaces.enables(ledger.rows(), changed.name().namespace(), Expiry.ENABLED);
+        boolean expiring = named
+                && expires.test(table.definition())
+                && table.list(ListKind.SNAPSHOTS).size() > 1;
+        if (expiring) {
+            Expiry expiry = new Expiry(ledger.rows(), tableId, expires);
+            boolean due = expiry.isDue(pipeline.preview(tableId));
+            while (due) {
+                due = pipeline.maintain(tableId, expiry) != null && expiry.hasMore();
+            }
+        }
+        Head head = requireNonNull(pipeline.committed(tableId)).head();
+        if (head.file() == null && head.filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
+            head = requireNonNull(pipeline.filed(tableId)).head();
+        }
+        if (head.file() != null && !expiring) {
+            propose(List.of(head.isCurrent(tableId)), List.of(new Edit.Delete(Changed.key(tableId))));
+        }
+    }
+
+    private void erase(Dropped dropped) {
+        long tableId = dropped.tableId();
+        TableState table = pipeline.committed(tableId);
+        if (table == null) {
+            return;
+        }
+        Transaction transaction = new Transaction(ledger.rows());
+        byte[] uuidKey = Names.uuidKey(table.definition().metadata().uuid());
+        // Otherwise its files have been registered again, as another table.
+        if (Objects.equals(Names.tableId(transaction.get(uuidKey)), tableId)) {
+            transaction.delete(uuidKey);
+            if (dropped.purge()) {
+                String json = new String(Segment.join(MetadataJson.whole(table)), UTF_8);
+                CatalogUtil.dropTableData(
+                        warehouse.asFileIo(),
+                        TableMetadataParser.fromJson(table.head().file(), json));
+            }
+        }
+        if (transaction.exists(dropped.key())) {
+            transaction.delete(dropped.key());
+            transaction.delete(Changed.key(tableId));
+            transaction.edit(List.of(new Edit.DeleteRange(
+                    RowKind.table(tableId).pack(), RowKind.table(tableId).packEnd())));
+            Parallel.await(ledger.propose(transaction.command(null)));
+        }
+    }
+
+    private void delete(List<Map.Entry<byte[], String>> files) {
+        List<Edit> done = warehouse
+                .parallel()
+                .map(files, file -> warehouse.delete(file.getValue()) ? List.of(file.getKey()) : List.<byte[]>of())
+                .stream()
+                .flatMap(List::stream)
+                .<Edit>map(Edit.Delete::new)
+                .toList();
+        propose(List.of(), done);
+    }
+
+    private void propose(List<Condition> conditions, List<Edit> edits) {
+        Parallel.await(ledger.propose(new Command(null, conditions, edits)));
+    }
+}

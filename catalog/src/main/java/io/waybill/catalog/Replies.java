@@ -1,0 +1,60 @@
+package io.waybill.catalog;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.protocol.Headers;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.state.TableState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns decisions into replies. A replay takes the same way as the first answer, which is why they agree. */
+final class Replies {
+    private Replies() {}
+
+    static Reply of(Operation operation, Decision decision, TableReads reads) {
+        Reply reply = switch (decision.outcome()) {
+            case Outcome.Refused refused -> refusal(refused, decision.original());
+            case Outcome.Done(byte[] json) ->
+                json.length == 0 ? Reply.noContent() : new Reply(200, Map.of(), json, false);
+            case Outcome.Committed committed -> {
+                Receipt receipt = committed.receipt();
+                Reply body = switch (operation) {
+                    case APPEND -> Reply.json(committed.describe());
+                    case COMMIT_TRANSACTION -> Reply.noContent();
+                    default -> afterCommit(reads, receipt, decision.table());
+                };
+                yield receipt.hasSnapshot() ? body.with(Headers.SNAPSHOT_ID, receipt.snapshotId()) : body;
+            }
+        };
+        return reply.with(Headers.REPLAYED, decision.replayed());
+    }
+
+    static Reply refusal(Refusal refusal) {
+        return refusal(new Outcome.Refused(refusal.problem(), refusal.reason(), refusal.original()), null);
+    }
+
+    /** The commit has landed, so trouble in showing it must not look like a refusal. */
+    private static Reply afterCommit(TableReads reads, Receipt receipt, @Nullable TableState made) {
+        try {
+            return reads.afterCommit(receipt, made);
+        } catch (Refusal refusal) {
+            return refusal(Refusal.alreadyCommitted(
+                    "The commit landed, but its table cannot be shown: " + refusal.reason(), receipt));
+        }
+    }
+
+    private static Reply refusal(Outcome.Refused refused, @Nullable Outcome firstUseOfKey) {
+        Outcome original = refused.original() != null ? new Outcome.Committed(refused.original()) : firstUseOfKey;
+        ObjectNode body = Reply.errorBody(refused.problem(), refused.message());
+        if (original != null) {
+            body.set("original", original.describe());
+        }
+        Reply reply = Reply.json(refused.problem().status(), body);
+        return original instanceof Outcome.Committed(Receipt receipt) && receipt.hasSnapshot()
+                ? reply.with(Headers.SNAPSHOT_ID, receipt.snapshotId())
+                : reply;
+    }
+}

@@ -1,0 +1,154 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.turns.Turns;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.TableState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** Shows tables: as they are now, as a commit left them, or as what has changed. */
+final class TableReads {
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Turns turns;
+    private final Warehouse warehouse;
+
+    TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.turns = turns;
+        this.warehouse = warehouse;
+    }
+
+    Reply exists(Request request) {
+        resolve(request.table());
+        return Reply.noContent();
+    }
+
+    Reply load(Request request) {
+        String mode = request.parameters().getOrDefault("snapshots", "all").toLowerCase(Locale.ROOT);
+        if (!mode.equals("all") && !mode.equals("refs")) {
+            throw Refusal.badRequest("snapshots must be all or refs");
+        }
+        TableState table = newest(request, true);
+        boolean refsOnly = mode.equals("refs");
+        String tag = tagOf(table, refsOnly);
+        if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
+            return new Reply(304, Map.of("ETag", tag), new byte[0], false);
+        }
+        return show(table, refsOnly);
+    }
+
+    /** What a client that holds an earlier version needs in order to have this one. */
+    Reply changes(Request request) {
+        TableState table = newest(request, request.flag("file"));
+        long held = heldVersion(request.parameters().get("since"), table);
+        boolean full = !table.head().extendsVersion(held);
+        String sizes = Stream.of(ListKind.values())
+                .map(kind -> "\"" + kind.field() + "\":" + table.list(kind).size())
+                .collect(Collectors.joining(","));
+        String fields = "\"token\":\"" + tokenOf(table) + "\",\"full\":" + full + ",\"sizes\":{" + sizes + "},"
+                + locationField(table);
+        List<Segment> metadata = full ? MetadataJson.whole(table) : MetadataJson.since(table, held);
+        return new Reply(200, Map.of(), MetadataJson.gzipInside(fields, metadata), true);
+    }
+
+    /** The table exactly as a commit left it, or as it is now if that version's file is gone. */
+    Reply afterCommit(Receipt receipt, @Nullable TableState made) {
+        TableState table = made != null ? made : pipeline.committed(receipt.tableId());
+        if (table == null) {
+            throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
+        }
+        if (table.head().version() == receipt.version() && table.head().file() != null) {
+            return show(table, false);
+        }
+        for (String location : MetadataFiles.candidates(ledger.rows(), table.definition(), receipt)) {
+            byte[] file = warehouse.contains(location) ? warehouse.readIfPresent(location) : null;
+            if (file != null) {
+                byte[] start =
+                        ("{\"metadata-location\":" + MetadataJson.quote(location) + ",\"metadata\":").getBytes(UTF_8);
+                return new Reply(
+                        200,
+                        Map.of(),
+                        Bytes.concat(start, MetadataFiles.text(location, file), new byte[] {'}'}),
+                        false);
+            }
+        }
+        return show(requireNonNull(pipeline.filed(receipt.tableId())), false);
+    }
+
+    private TableState newest(Request request, boolean withFile) {
+        turns.beforeLoad(request.table(), request.caller().client());
+        long tableId = resolve(request.table());
+        TableState table = withFile ? pipeline.filed(tableId) : pipeline.committed(tableId);
+        if (table == null) {
+            throw Names.noSuchTable(request.table());
+        }
+        return table;
+    }
+
+    private long resolve(TableIdentifier name) {
+        Parallel.await(ledger.sync());
+        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+        if (tableId == null) {
+            throw Names.noSuchTable(name);
+        }
+        return tableId;
+    }
+
+    private static Reply show(TableState table, boolean refsOnly) {
+        List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.whole(table);
+        return new Reply(
+                200,
+                Map.of("ETag", tagOf(table, refsOnly)),
+                MetadataJson.gzipInside(locationField(table), metadata),
+                true);
+    }
+
+    private static String locationField(TableState table) {
+        String file = table.head().file();
+        return file == null ? "" : "\"metadata-location\":" + MetadataJson.quote(file) + ",";
+    }
+
+    private static String tagOf(TableState table, boolean refsOnly) {
+        return "\"" + table.id() + "-" + table.head().version() + "-"
+                + table.head().stamp() + (refsOnly ? "-refs\"" : "\"");
+    }
+
+    private String tokenOf(TableState table) {
+        return lineageOf(table) + table.head().version();
+    }
+
+    /** The version in a token, or 0 if the token is not from this table's history. */
+    private long heldVersion(@Nullable String token, TableState table) {
+        String lineage = lineageOf(table);
+        return token == null || !token.startsWith(lineage)
+                ? 0
+                : requireNonNullElse(Longs.tryParse(token.substring(lineage.length())), 0L);
+    }
+
+    private static String lineageOf(TableState table) {
+        return table.id() + "-";
+    }
+}

@@ -1,0 +1,212 @@
+package io.waybill.catalog;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.keys.Decider;
+import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Ticket;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.owner.Commit;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.owner.TableChange;
+import io.waybill.catalog.owner.TableChange.Naming;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Append;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Import;
+import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.commit.StandardCommit;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.SortOrderParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the requests that make a new version of a table into commits. */
+final class TableWrites {
+    private static final int MAX_TABLES_IN_TRANSACTION = 1000;
+    private static final Pattern UNSAFE_IN_PATH = Pattern.compile("[^A-Za-z0-9_-]");
+
+    private final Ledger ledger;
+    private final Decider decider;
+    private final Pipeline pipeline;
+    private final Snapshots snapshots;
+    private final Warehouse warehouse;
+    private final RandomGenerator random;
+
+    TableWrites(Ledger ledger, Decider decider, Pipeline pipeline, Manifests manifests, RandomGenerator random) {
+        this.ledger = ledger;
+        this.decider = decider;
+        this.pipeline = pipeline;
+        this.snapshots = new Snapshots(manifests);
+        this.warehouse = manifests.warehouse();
+        this.random = random;
+    }
+
+    /** The time of the first snapshot that a standard commit or transaction adds. */
+    static @Nullable Long snapshotMillis(@Nullable JsonNode body) {
+        if (body == null) {
+            return null;
+        }
+        return (body.has("table-changes") ? body.get("table-changes").valueStream() : Stream.of(body))
+                .flatMap(change -> change.path("updates").valueStream())
+                .map(update -> update.path("snapshot").path("timestamp-ms"))
+                .filter(JsonNode::isIntegralNumber)
+                .map(JsonNode::asLong)
+                .findFirst()
+                .orElse(null);
+    }
+
+    Decision commitTable(Request request, JsonNode body, Ticket ticket) {
+        boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
+        UpdateTableRequest update = Refusal.ifInvalid(() -> UpdateTableRequestParser.fromJson(body));
+        return commit(request, ticket, List.of(standard(request, request.table(), update, aged, true)), aged);
+    }
+
+    Decision commitTransaction(Request request, JsonNode body, Ticket ticket) {
+        boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
+        List<UpdateTableRequest> updates = Refusal.ifInvalid(
+                () -> JsonUtil.getObjectList("table-changes", body, UpdateTableRequestParser::fromJson));
+        long tables = updates.stream()
+                .map(UpdateTableRequest::identifier)
+                .filter(Objects::nonNull)
+                .distinct()
+                .count();
+        if (tables < updates.size() || tables == 0 || tables > MAX_TABLES_IN_TRANSACTION) {
+            throw Refusal.badRequest("A transaction changes 1 to " + MAX_TABLES_IN_TRANSACTION
+                    + " tables, and names each once in an identifier");
+        }
+        // The reply names no metadata file, so none is written until a load asks for it.
+        return commit(
+                request,
+                ticket,
+                updates.stream()
+                        .map(update -> standard(request, update.identifier(), update, aged, false))
+                        .toList(),
+                aged);
+    }
+
+    Decision append(Request request, JsonNode body, Ticket ticket) {
+        Uploads manifests = new Uploads(warehouse);
+        Change append =
+                new Append(body, !Boolean.FALSE.equals(request.caller().rebase()), random, snapshots, manifests);
+        List<TableChange> changes = List.of(new TableChange(request.table(), Naming.KEEP, append));
+        return pipeline.commit(new Commit(ticket, request.caller().client(), changes, manifests, false));
+    }
+
+    Decision create(Request request, JsonNode body, Ticket ticket) {
+        TableIdentifier name = nameIn(request, body);
+        TableMetadata metadata = Refusal.ifInvalid(() -> newTable(name, body));
+        if (!body.path("stage-create").asBoolean()) {
+            return commit(
+                    request,
+                    ticket,
+                    List.of(new TableChange(name, Naming.CREATE, new Import(metadata, warehouse))),
+                    false);
+        }
+        warehouse.requireInside(metadata.location());
+        return decider.transact(ticket, transaction -> {
+            Names.requireValid(transaction, name);
+            Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
+            return new Outcome.Done(("{\"metadata\":" + TableMetadataParser.toJson(metadata) + "}").getBytes(UTF_8));
+        });
+    }
+
+    Decision register(Request request, JsonNode body, Ticket ticket) {
+        TableIdentifier name = nameIn(request, body);
+        Import file = Import.ofFile(Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body)), warehouse);
+        Naming naming = body.path("overwrite").asBoolean() ? Naming.TAKE_OVER : Naming.CREATE;
+        return commit(request, ticket, List.of(new TableChange(name, naming, file)), false);
+    }
+
+    /** One last version, so that the table leaves with a metadata file that holds every commit. */
+    Decision unregister(Request request, Ticket ticket) {
+        return commit(request, ticket, List.of(new TableChange(request.table(), Naming.RELEASE, (_, _) -> {})), false);
+    }
+
+    private Decision commit(Request request, Ticket ticket, List<TableChange> changes, boolean aged) {
+        return pipeline.commit(new Commit(ticket, request.caller().client(), changes, new Uploads(warehouse), aged));
+    }
+
+    private TableChange standard(
+            Request request, TableIdentifier name, UpdateTableRequest update, boolean aged, boolean needsFile) {
+        Boolean header = aged ? Boolean.FALSE : request.caller().rebase();
+        Predicate<Definition> consent = header != null
+                ? _ -> header
+                : Namespaces.enables(ledger.rows(), name.namespace(), StandardCommit.REBASE_ENABLED);
+        StandardCommit change = new StandardCommit(update, consent, needsFile, snapshots);
+        return new TableChange(name, change.createsTable() ? Naming.CREATE : Naming.KEEP, change);
+    }
+
+    private static TableIdentifier nameIn(Request request, JsonNode body) {
+        return Refusal.ifInvalid(() -> TableIdentifier.of(request.namespace(), JsonUtil.getString("name", body)));
+    }
+
+    private TableMetadata newTable(TableIdentifier name, JsonNode body) {
+        Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", body));
+        UUID uuid = new UUID(random.nextLong() & ~0xF000L | 0x4000, random.nextLong() >>> 2 | Long.MIN_VALUE);
+        TableMetadata metadata = TableMetadata.newTableMetadata(
+                schema,
+                body.hasNonNull("partition-spec")
+                        ? PartitionSpecParser.fromJson(schema, withId(body.get("partition-spec"), "spec-id", 0))
+                        : PartitionSpec.unpartitioned(),
+                body.path("write-order").path("fields").isEmpty()
+                        ? SortOrder.unsorted()
+                        : SortOrderParser.fromJson(schema, withId(body.get("write-order"), "order-id", 1)),
+                requireNonNullElse(JsonUtil.getStringOrNull("location", body), defaultLocation(name, uuid)),
+                body.hasNonNull("properties") ? JsonUtil.getStringMap("properties", body) : Map.of());
+        checkArgument(
+                metadata.formatVersion() >= 1 && metadata.formatVersion() <= Definition.MAX_FORMAT_VERSION,
+                "Format version %s is not supported",
+                metadata.formatVersion());
+        return TableMetadata.buildFrom(metadata).assignUUID(uuid.toString()).build();
+    }
+
+    /** The protocol leaves these ids to the catalog, but Iceberg's parsers ask for them. */
+    private static JsonNode withId(JsonNode node, String field, int id) {
+        return node.<ObjectNode>deepCopy().put(field, id);
+    }
+
+    /** Readable, but unique by the UUID, so that drops, renames and odd names cannot make two tables meet. */
+    private String defaultLocation(TableIdentifier name, UUID uuid) {
+        String parent = Namespaces.inherited(ledger.rows(), name.namespace(), "location");
+        return (parent != null && warehouse.contains(parent)
+                        ? LocationUtil.stripTrailingSlash(parent)
+                        : warehouse.root() + "/" + safe(name.namespace().toString()))
+                + "/" + safe(name.name()) + "-" + uuid.toString().replace("-", "");
+    }
+
+    private static String safe(String name) {
+        return UNSAFE_IN_PATH
+                .matcher(name.substring(0, Math.min(name.length(), 64)))
+                .replaceAll("_");
+    }
+}

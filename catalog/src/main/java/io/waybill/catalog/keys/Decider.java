@@ -1,0 +1,180 @@
+package io.waybill.catalog.keys;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.hash.Hashing;
+import io.waybill.catalog.Caller;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.KeyRecord;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.Verdict;
+import io.waybill.protocol.Keys;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The one way in for every change: it finds the request's key, and runs the request only if that key is undecided. */
+public final class Decider {
+    private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(5);
+
+    /** A record stays until its key is a day old, so one for a key from the far future would stay for ever. */
+    private static final Duration MAX_RECORDED_LEAD = Duration.ofDays(7);
+
+    private static final int MAX_TRIES = 100;
+
+    private final Ledger ledger;
+    private final Semaphore admission;
+    private final ConcurrentMap<UUID, CompletableFuture<Void>> running = new ConcurrentHashMap<>();
+
+    public Decider(Ledger ledger, int maxInFlight) {
+        this.ledger = ledger;
+        this.admission = new Semaphore(maxInFlight);
+    }
+
+    /**
+     * Decides a request, or returns how it was decided.
+     *
+     * @param snapshotMillis the time in the snapshot that it adds, from which a key is derived if it has none
+     * @param work proposes the request under the ticket; a refusal that it throws must not depend on any row
+     */
+    public Decision decide(
+            Caller caller, Fingerprint fingerprint, @Nullable Long snapshotMillis, Function<Ticket, Decision> work) {
+        Ticket ticket =
+                new Ticket(scoped(keyFor(caller, fingerprint, snapshotMillis), caller.principal()), fingerprint.high());
+        CompletableFuture<Void> mine = new CompletableFuture<>();
+        for (CompletableFuture<Void> twin; (twin = running.putIfAbsent(ticket.key(), mine)) != null; ) {
+            twin.join();
+        }
+        try {
+            KeyRecord record = ledger.record(ticket.key());
+            return record != null ? ticket.replay(record) : admit(ticket, caller.key() != null, work);
+        } finally {
+            running.remove(ticket.key());
+            mine.complete(null);
+        }
+    }
+
+    /** Decides a request that only reads and writes plain rows. */
+    public Decision transact(Ticket ticket, Function<Transaction, Outcome> work) {
+        for (int tries = 0; tries < MAX_TRIES; tries++) {
+            Transaction transaction = new Transaction(ledger.rows());
+            Outcome outcome;
+            try {
+                outcome = work.apply(transaction);
+            } catch (Refusal refusal) {
+                transaction.discardEdits();
+                outcome = Outcome.refused(refusal);
+            }
+            Verdict verdict = Parallel.await(ledger.propose(transaction.command(ticket.claim(outcome))));
+            Decision decision = ticket.read(verdict, Decision.fresh(outcome));
+            if (decision != null) {
+                return decision;
+            }
+        }
+        throw new UnavailableException("The rows that this request needs keep changing");
+    }
+
+    /** What happened to a key, as of now. */
+    public JsonNode lookUp(String text, String principal) {
+        UUID key = scoped(parse(text), principal);
+        Parallel.await(ledger.sync());
+        KeyRecord record = ledger.record(key);
+        // Only the log knows whether it would still accept the key. This command can never apply.
+        byte[] nowhere = {0};
+        List<Condition> never = List.of(new Condition.Absent(nowhere), new Condition.StartsWith(nowhere, new byte[0]));
+        Verdict verdict = record != null
+                ? new Verdict.Duplicate(record)
+                : Parallel.await(
+                        ledger.propose(new Command(new Ticket(key, 0).claim(Outcome.done()), never, List.of())));
+        if (verdict instanceof Verdict.Duplicate(KeyRecord found)) {
+            return Outcome.read(found.outcome()).describe().put("decided-at-ms", found.decidedAtMillis());
+        }
+        return JsonUtil.mapper()
+                .createObjectNode()
+                .put("outcome", verdict instanceof Verdict.Expired ? "expired" : "unseen");
+    }
+
+    /** Whether a request without a key is too old for its snapshot's time to stand in for one. */
+    public boolean isAged(Caller caller, @Nullable Long snapshotMillis) {
+        return caller.key() == null && snapshotMillis != null && isPastLifetime(snapshotMillis);
+    }
+
+    private Decision admit(Ticket ticket, boolean keyWasSent, Function<Ticket, Decision> work) {
+        if (!admission.tryAcquire()) {
+            throw new Refusal(
+                    Problem.OVERLOADED, "The node is working on as many changes as it can; nothing was changed");
+        }
+        try {
+            long mintedAt = Keys.mintedAtMillis(ticket.key());
+            if (keyWasSent && isPastLifetime(mintedAt)) {
+                return transact(ticket, _ -> ticket.expired());
+            }
+            if (keyWasSent && leads(mintedAt, MAX_CLOCK_LEAD)) {
+                Refusal early = Refusal.badRequest(
+                        "The time in the Idempotency-Key, %s, is over %d minutes ahead: check the client's clock"
+                                .formatted(Instant.ofEpochMilli(mintedAt), MAX_CLOCK_LEAD.toMinutes()));
+                Outcome outcome = Outcome.refused(early);
+                return leads(mintedAt, MAX_RECORDED_LEAD) ? Decision.fresh(outcome) : transact(ticket, _ -> outcome);
+            }
+            return work.apply(ticket);
+        } catch (Refusal refusal) {
+            return transact(ticket, _ -> Outcome.refused(refusal));
+        } finally {
+            admission.release();
+        }
+    }
+
+    private UUID keyFor(Caller caller, Fingerprint fingerprint, @Nullable Long snapshotMillis) {
+        if (caller.key() != null) {
+            return parse(caller.key());
+        }
+        if (snapshotMillis == null || isPastLifetime(snapshotMillis) || leads(snapshotMillis, MAX_RECORDED_LEAD)) {
+            return caller.spareKey();
+        }
+        return Keys.of(snapshotMillis, fingerprint.high(), fingerprint.low());
+    }
+
+    private boolean isPastLifetime(long millis) {
+        return millis < ledger.now() - Ledger.KEY_LIFETIME.toMillis();
+    }
+
+    /** A node that is catching up has an old time, so it asks before it calls a key early. */
+    private boolean leads(long millis, Duration lead) {
+        if (millis <= ledger.now() + lead.toMillis()) {
+            return false;
+        }
+        Parallel.await(ledger.sync());
+        return millis > ledger.now() + lead.toMillis();
+    }
+
+    private static UUID parse(String text) {
+        UUID key = Keys.parse(text.strip());
+        if (key == null) {
+            throw Refusal.badRequest(
+                    "An Idempotency-Key must be a UUIDv7, such as 017f22e2-79b0-7cc3-98c4-dc0c0c07398f");
+        }
+        return key;
+    }
+
+    /** Gives each principal keys of its own, so that none can read or occupy another's. */
+    private static UUID scoped(UUID key, String principal) {
+        long mask = principal.isEmpty()
+                ? 0
+                : Hashing.sha256().hashString(principal, UTF_8).asLong() >>> 2;
+        return new UUID(key.getMostSignificantBits(), key.getLeastSignificantBits() ^ mask);
+    }
+}

@@ -1,0 +1,79 @@
+package io.waybill.catalog.keys;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** What a key's record says happened. There are 350 million of these, so a commit's is a few numbers. */
+public sealed interface Outcome {
+    /** A table changed. */
+    record Committed(Receipt receipt) implements Outcome {}
+
+    /** Something else succeeded, with this JSON reply, or with none if it is empty. */
+    record Done(byte[] reply) implements Outcome {}
+
+    /** @param original the commit that the request collided with, if there is one */
+    record Refused(
+            Problem problem, String message, @Nullable Receipt original) implements Outcome {}
+
+    static Outcome done() {
+        return new Done(new byte[0]);
+    }
+
+    static Outcome done(JsonNode reply) {
+        return new Done(reply.toString().getBytes(UTF_8));
+    }
+
+    static Outcome refused(Refusal refusal) {
+        return new Refused(refusal.problem(), refusal.reason(), refusal.original());
+    }
+
+    static Outcome read(byte[] bytes) {
+        Unpacker in = new Unpacker(bytes);
+        return switch (in.tag()) {
+            case 'C' -> new Committed(Receipt.read(in));
+            case 'D' -> new Done(in.rest());
+            case 'R' -> new Refused(Problem.values()[in.tag()], in.text(), in.hasMore() ? Receipt.read(in) : null);
+            default -> throw new IllegalStateException("A key record has a format that this release does not know");
+        };
+    }
+
+    default byte[] pack() {
+        Packer out = new Packer();
+        switch (this) {
+            case Committed committed -> committed.receipt.write(out.tag('C'));
+            case Done done -> out.tag('D').raw(done.reply);
+            case Refused refused -> {
+                out.tag('R').tag(refused.problem.ordinal()).text(refused.message);
+                if (refused.original != null) {
+                    refused.original.write(out);
+                }
+            }
+        }
+        return out.pack();
+    }
+
+    /** As key lookups and 422s show it. */
+    default ObjectNode describe() {
+        ObjectNode json = JsonUtil.mapper().createObjectNode();
+        if (this instanceof Refused refused) {
+            return json.put("outcome", "refused")
+                    .put("status", refused.problem.status())
+                    .put("type", refused.problem.type())
+                    .put("message", refused.message);
+        }
+        json.put("outcome", "committed");
+        if (this instanceof Committed(Receipt receipt) && receipt.hasSnapshot()) {
+            json.put("snapshot-id", receipt.snapshotId()).put("sequence-number", receipt.sequenceNumber());
+        }
+        return json;
+    }
+}

@@ -1,0 +1,43 @@
+package io.waybill.catalog.keys;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.KeyRecord;
+import io.waybill.ledger.Verdict;
+import io.waybill.protocol.Keys;
+import io.waybill.protocol.Problem;
+import java.time.Instant;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The key under which a request is decided, and the fingerprint that tells its repeats from other uses of the key. */
+public record Ticket(UUID key, long fingerprint) {
+    public Command.Claim claim(Outcome outcome) {
+        return new Command.Claim(key, fingerprint, outcome.pack());
+    }
+
+    /** What the log's verdict means for the request, or null if it has to be tried again. */
+    public @Nullable Decision read(Verdict verdict, Decision ifApplied) {
+        return switch (verdict) {
+            case Verdict.Applied _ -> ifApplied;
+            case Verdict.Stale _ -> null;
+            case Verdict.Duplicate(KeyRecord original) -> replay(original);
+            case Verdict.Expired _ -> Decision.fresh(expired());
+        };
+    }
+
+    Decision replay(KeyRecord record) {
+        Outcome outcome = Outcome.read(record.outcome());
+        if (record.fingerprint() == fingerprint) {
+            return Decision.replay(outcome);
+        }
+        String message = "The Idempotency-Key was already used for a different request";
+        return new Decision(new Outcome.Refused(Problem.KEY_REUSED, message, null), false, null, outcome);
+    }
+
+    Outcome expired() {
+        String message =
+                "The Idempotency-Key from %s has expired. The request was not applied now, but may have been before"
+                        .formatted(Instant.ofEpochMilli(Keys.mintedAtMillis(key)));
+        return new Outcome.Refused(Problem.KEY_EXPIRED, message, null);
+    }
+}

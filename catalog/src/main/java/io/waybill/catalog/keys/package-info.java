@@ -1,0 +1,2 @@
+/** Deciding each request at most once, and answering its repeats. */
+package io.waybill.catalog.keys;

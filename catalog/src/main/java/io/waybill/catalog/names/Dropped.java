@@ -1,0 +1,53 @@
+package io.waybill.catalog.names;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table that has lost its name. Its rows, and its files, stay for a day: until then a retry may need them, and the drop
+ * can be undone.
+ */
+public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean purge) {
+    /** Frees a table's name. */
+    public void record(Transaction transaction) {
+        transaction.delete(Names.key(name));
+        transaction.put(key(), new Packer().flag(purge).pack());
+    }
+
+    public byte[] key() {
+        return prefix(name).fixed(atMillis).number(tableId).pack();
+    }
+
+    /** The table that most recently lost this name. */
+    public static @Nullable Dropped latest(Rows rows, TableIdentifier name) {
+        List<Dropped> all = new ArrayList<>();
+        scan(rows, prefix(name), all::add);
+        return all.isEmpty() ? null : all.getLast();
+    }
+
+    public static void forEach(Rows rows, Consumer<Dropped> visitor) {
+        scan(rows, new Packer().tag('x'), visitor);
+    }
+
+    private static Packer prefix(TableIdentifier name) {
+        return Names.write(name, new Packer().tag('x'));
+    }
+
+    private static void scan(Rows rows, Packer prefix, Consumer<Dropped> visitor) {
+        rows.scan(prefix.pack(), prefix.packEnd(), (key, row) -> {
+            Unpacker in = new Unpacker(ByteBuffer.wrap(key, 1, key.length - 1));
+            TableIdentifier name = Names.read(in);
+            long atMillis = in.fixed();
+            visitor.accept(new Dropped(name, in.number(), atMillis, new Unpacker(row).flag()));
+            return true;
+        });
+    }
+}

@@ -1,0 +1,141 @@
+package io.waybill.catalog.names;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that give names to namespaces, tables and views. Tables and views share one set of names. */
+public final class Names {
+    private static final int MAX_NAME_BYTES = 1024;
+    private static final int MAX_LEVELS = 32;
+
+    /** A name's row starts with one of these. A table's goes on with its id. */
+    public enum Kind {
+        TABLE,
+        VIEW
+    }
+
+    private Names() {}
+
+    public static byte[] key(TableIdentifier name) {
+        return namesIn(name.namespace()).raw(name.name().getBytes(UTF_8)).pack();
+    }
+
+    public static byte[] key(Namespace namespace) {
+        String last = namespace.isEmpty() ? "" : namespace.level(namespace.length() - 1);
+        return childrenOf(parentOf(namespace)).raw(last.getBytes(UTF_8)).pack();
+    }
+
+    public static Packer namesIn(Namespace namespace) {
+        return write(namespace, new Packer().tag('n'));
+    }
+
+    static Packer childrenOf(Namespace namespace) {
+        return write(namespace, new Packer().tag('s'));
+    }
+
+    /** Finds the table that last had a UUID, whatever has become of its name. */
+    public static byte[] uuidKey(String uuid) {
+        return new Packer().tag('u').text(uuid.toLowerCase(Locale.ROOT)).pack();
+    }
+
+    public static byte[] tableRow(long tableId) {
+        return new Packer().tag(Kind.TABLE.ordinal()).number(tableId).pack();
+    }
+
+    public static Kind kindOf(byte[] row) {
+        return Kind.values()[row[0]];
+    }
+
+    /** The id in a name's row, or null if the name is free or a view's. */
+    public static @Nullable Long tableId(byte @Nullable [] row) {
+        return row == null || kindOf(row) != Kind.TABLE
+                ? null
+                : new Unpacker(ByteBuffer.wrap(row, 1, row.length - 1)).number();
+    }
+
+    public static Packer write(TableIdentifier name, Packer out) {
+        return write(name.namespace(), out).text(name.name());
+    }
+
+    public static TableIdentifier read(Unpacker in) {
+        String[] levels = new String[in.count()];
+        Arrays.setAll(levels, _ -> in.text());
+        return TableIdentifier.of(Namespace.of(levels), in.text());
+    }
+
+    static Namespace parentOf(Namespace namespace) {
+        return Namespace.of(Arrays.copyOf(namespace.levels(), Math.max(0, namespace.length() - 1)));
+    }
+
+    /** Gives a free name to a table or view. */
+    public static void take(Transaction transaction, TableIdentifier name, byte[] row) {
+        requireValid(transaction, name);
+        requireFree(transaction.get(key(name)), name, kindOf(row));
+        transaction.put(key(name), row);
+    }
+
+    /** Refuses a name that no table or view can be given. */
+    public static void requireValid(Transaction transaction, TableIdentifier name) {
+        requireValid(name.name());
+        requireNamespace(transaction, name.namespace());
+    }
+
+    public static void requireFree(byte @Nullable [] row, TableIdentifier name, Kind wanted) {
+        if (row != null) {
+            String holder = kindOf(row) == Kind.TABLE ? "Table" : "View";
+            throw new Refusal(
+                    Problem.ALREADY_EXISTS,
+                    holder + (kindOf(row) == wanted ? "" : " with same name") + " already exists: " + name);
+        }
+    }
+
+    public static void requireNamespace(Transaction transaction, Namespace namespace) {
+        if (!transaction.exists(key(namespace))) {
+            throw noSuchNamespace(namespace);
+        }
+    }
+
+    public static Refusal noSuchNamespace(Namespace namespace) {
+        return new Refusal(Problem.NO_SUCH_NAMESPACE, "Namespace does not exist: " + namespace);
+    }
+
+    public static Refusal noSuchTable(TableIdentifier name) {
+        return new Refusal(Problem.NO_SUCH_TABLE, "Table does not exist: " + name);
+    }
+
+    static void requireValid(Namespace namespace) {
+        if (namespace.isEmpty() || namespace.length() > MAX_LEVELS) {
+            throw Refusal.badRequest("A namespace has 1 to " + MAX_LEVELS + " levels");
+        }
+        for (String level : namespace.levels()) {
+            requireValid(level);
+            if (level.indexOf(0x1F) >= 0) {
+                throw Refusal.badRequest("A namespace cannot hold U+001F, which separates its levels in a path");
+            }
+        }
+    }
+
+    private static void requireValid(String name) {
+        if (name.isEmpty() || !UTF_8.newEncoder().canEncode(name) || name.getBytes(UTF_8).length > MAX_NAME_BYTES) {
+            throw Refusal.badRequest("A name must be 1 to " + MAX_NAME_BYTES + " bytes of Unicode text");
+        }
+    }
+
+    private static Packer write(Namespace namespace, Packer out) {
+        out.number(namespace.length());
+        Stream.of(namespace.levels()).forEach(out::text);
+        return out;
+    }
+}

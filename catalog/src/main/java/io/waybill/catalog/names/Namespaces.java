@@ -1,0 +1,144 @@
+package io.waybill.catalog.names;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Sets;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Rows;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Definition;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The operations on namespaces. A namespace's row is its properties as JSON. */
+public final class Namespaces {
+    private Namespaces() {}
+
+    public static Outcome create(Transaction transaction, JsonNode body) {
+        Namespace namespace =
+                Refusal.ifInvalid(() -> Namespace.of(JsonUtil.getStringArray(JsonUtil.get("namespace", body))));
+        Map<String, String> properties = stringMap(body, "properties");
+        Names.requireValid(namespace);
+        if (transaction.exists(Names.key(namespace))) {
+            throw new Refusal(Problem.ALREADY_EXISTS, "Namespace already exists: " + namespace);
+        }
+        put(transaction, namespace, properties);
+        for (Namespace parent = Names.parentOf(namespace);
+                !parent.isEmpty() && !transaction.exists(Names.key(parent));
+                parent = Names.parentOf(parent)) {
+            put(transaction, parent, Map.of());
+        }
+        return Outcome.done(describe(namespace, properties));
+    }
+
+    public static Outcome update(Transaction transaction, Namespace namespace, JsonNode body) {
+        Map<String, String> updates = stringMap(body, "updates");
+        Set<String> removals = Refusal.ifInvalid(
+                () -> body.hasNonNull("removals") ? new TreeSet<>(JsonUtil.getStringList("removals", body)) : Set.of());
+        Set<String> both = Sets.intersection(removals, updates.keySet());
+        if (!both.isEmpty()) {
+            throw new Refusal(Problem.UNPROCESSABLE, "Cannot both set and remove properties: " + both);
+        }
+        Map<String, String> properties = read(transaction.get(Names.key(namespace)), namespace);
+        ObjectNode reply = JsonUtil.mapper().createObjectNode();
+        reply.putPOJO("updated", updates.keySet());
+        ArrayNode removed = reply.putArray("removed");
+        ArrayNode missing = reply.putArray("missing");
+        removals.forEach(key -> (properties.remove(key) == null ? missing : removed).add(key));
+        properties.putAll(updates);
+        put(transaction, namespace, properties);
+        return Outcome.done(reply);
+    }
+
+    public static Outcome drop(Transaction transaction, Namespace namespace) {
+        Names.requireNamespace(transaction, namespace);
+        if (transaction.hasRowsUnder(Names.namesIn(namespace))
+                || transaction.hasRowsUnder(Names.childrenOf(namespace))) {
+            throw new Refusal(Problem.NAMESPACE_NOT_EMPTY, "Namespace " + namespace + " is not empty");
+        }
+        transaction.delete(Names.key(namespace));
+        return Outcome.done();
+    }
+
+    public static Reply load(Rows rows, Namespace namespace) {
+        return Reply.json(describe(namespace, read(rows.get(Names.key(namespace)), namespace)));
+    }
+
+    public static Reply exists(Rows rows, Namespace namespace) {
+        read(rows.get(Names.key(namespace)), namespace);
+        return Reply.noContent();
+    }
+
+    public static Reply list(Rows rows, Request request) {
+        String text = request.parameters().getOrDefault("parent", "");
+        Namespace parent =
+                text.isEmpty() ? Namespace.empty() : Refusal.ifInvalid(() -> Namespace.of(text.split("\u001f", -1)));
+        if (!parent.isEmpty() && rows.get(Names.key(parent)) == null) {
+            throw Names.noSuchNamespace(parent);
+        }
+        return Listing.page(rows, request, Names.childrenOf(parent), "namespaces", (name, _) -> {
+            ArrayNode levels = JsonUtil.mapper().valueToTree(parent.levels());
+            return levels.add(name);
+        });
+    }
+
+    /** A property of a namespace, or of the nearest one around it that sets it. */
+    public static @Nullable String inherited(Rows rows, Namespace namespace, String property) {
+        for (Namespace at = namespace; !at.isEmpty(); at = Names.parentOf(at)) {
+            byte[] row = rows.get(Names.key(at));
+            String value = row == null ? null : read(row, at).get(property);
+            if (value != null) {
+                return value;
+            }
+        }
+        return null;
+    }
+
+    /** Whether a table has a feature switched on: by its own property, or else by its namespace's. */
+    public static Predicate<Definition> enables(Rows rows, Namespace namespace, String property) {
+        return table -> {
+            String own = table.metadata().properties().get(property);
+            return Boolean.parseBoolean(own != null ? own : inherited(rows, namespace, property));
+        };
+    }
+
+    private static Map<String, String> read(byte @Nullable [] row, Namespace namespace) {
+        if (row == null) {
+            throw Names.noSuchNamespace(namespace);
+        }
+        Map<String, String> properties = new TreeMap<>();
+        JsonUtil.parse(new String(row, UTF_8), JsonNode::properties)
+                .forEach(it -> properties.put(it.getKey(), it.getValue().asText()));
+        return properties;
+    }
+
+    private static void put(Transaction transaction, Namespace namespace, Map<String, String> properties) {
+        transaction.put(
+                Names.key(namespace),
+                JsonUtil.mapper().valueToTree(properties).toString().getBytes(UTF_8));
+    }
+
+    private static Map<String, String> stringMap(JsonNode body, String field) {
+        return Refusal.ifInvalid(() -> body.hasNonNull(field) ? JsonUtil.getStringMap(field, body) : Map.of());
+    }
+
+    private static JsonNode describe(Namespace namespace, Map<String, String> properties) {
+        return JsonUtil.mapper()
+                .createObjectNode()
+                .putPOJO("namespace", namespace.levels())
+                .putPOJO("properties", properties);
+    }
+}

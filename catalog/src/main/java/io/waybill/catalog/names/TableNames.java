@@ -1,0 +1,52 @@
+package io.waybill.catalog.names;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** The operations that change only what a table is called. */
+public final class TableNames {
+    private TableNames() {}
+
+    public static Outcome rename(Transaction transaction, JsonNode body) {
+        TableIdentifier from = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("source", body)));
+        TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
+        Names.requireNamespace(transaction, to.namespace());
+        long tableId = require(transaction, from);
+        if (!from.equals(to)) {
+            Names.take(transaction, to, Names.tableRow(tableId));
+            transaction.delete(Names.key(from));
+        }
+        return Outcome.done();
+    }
+
+    public static Outcome drop(Transaction transaction, TableIdentifier name, boolean purge, long nowMillis) {
+        new Dropped(name, require(transaction, name), nowMillis, purge).record(transaction);
+        return Outcome.done();
+    }
+
+    public static Outcome undrop(Transaction transaction, TableIdentifier name, Ledger ledger) {
+        Dropped dropped = Dropped.latest(ledger.rows(), name);
+        boolean recent = dropped != null && dropped.atMillis() > ledger.now() - Ledger.KEY_LIFETIME.toMillis();
+        if (dropped == null || !recent || !transaction.exists(dropped.key())) {
+            throw new Refusal(Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours");
+        }
+        Names.take(transaction, name, Names.tableRow(dropped.tableId()));
+        transaction.delete(dropped.key());
+        return Outcome.done();
+    }
+
+    private static long require(Transaction transaction, TableIdentifier name) {
+        Long tableId = Names.tableId(transaction.get(Names.key(name)));
+        if (tableId == null) {
+            throw Names.noSuchTable(name);
+        }
+        return tableId;
+    }
+}

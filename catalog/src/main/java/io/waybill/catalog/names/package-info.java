@@ -1,0 +1,2 @@
+/** Namespaces, and the names in them. */
+package io.waybill.catalog.names;

@@ -1,0 +1,14 @@
+package io.waybill.catalog.owner;
+
+import io.waybill.catalog.keys.Ticket;
+import io.waybill.tables.files.Uploads;
+import java.util.List;
+
+/**
+ * A request that changes one or more tables, all or none.
+ *
+ * @param client whose turns it takes
+ * @param sharedFiles files that the changes write for all attempts
+ * @param aged it has no key and is too old to rule out an earlier copy, so a conflict must not say that it never landed
+ */
+public record Commit(Ticket ticket, String client, List<TableChange> changes, Uploads sharedFiles, boolean aged) {}

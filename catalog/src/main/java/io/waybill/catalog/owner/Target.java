@@ -1,0 +1,99 @@
+package io.waybill.catalog.owner;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Rows;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.TableState;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** A change with its name resolved, for one attempt. */
+final class Target {
+    /** Random, and short because every key record holds one. A clash fails the new table's condition. */
+    private static final long MAX_TABLE_ID = 1L << 35;
+
+    private final TableChange change;
+    private final byte @Nullable [] nameRow;
+    private final @Nullable Long namedId;
+    private final @Nullable Lane lane;
+
+    Target(TableChange change, Transaction transaction, Lanes lanes, RandomGenerator random) {
+        this.change = change;
+        this.nameRow = transaction.get(Names.key(change.name()));
+        this.namedId = Names.tableId(nameRow);
+        if (creates() && (nameRow == null || (namedId != null && change.naming() == TableChange.Naming.TAKE_OVER))) {
+            Lane fresh;
+            do {
+                fresh = lanes.of(random.nextLong(1, MAX_TABLE_ID));
+            } while (fresh.committed() != null);
+            this.lane = fresh;
+        } else {
+            this.lane = namedId == null ? null : lanes.of(namedId);
+        }
+    }
+
+    Change change() {
+        return change.change();
+    }
+
+    /** Null if the name is no table's. */
+    @Nullable
+    Lane lane() {
+        return lane;
+    }
+
+    boolean creates() {
+        return change.naming() == TableChange.Naming.CREATE || change.naming() == TableChange.Naming.TAKE_OVER;
+    }
+
+    /** Whether the change landed before: in this table, or in the one its writer meant, since renamed or dropped. */
+    @Nullable
+    Receipt landedBefore(@Nullable Draft draft, Rows rows) {
+        Receipt receipt = draft == null ? null : change().landedBefore(draft.lineage());
+        String uuid = change().tableUuid();
+        boolean isMeant = draft != null
+                && !draft.isNew()
+                && draft.definition().metadata().uuid().equalsIgnoreCase(uuid);
+        if (receipt != null || uuid == null || isMeant) {
+            return receipt;
+        }
+        Long formerId = Names.tableId(rows.get(Names.uuidKey(uuid)));
+        return formerId == null ? null : change().landedBefore(new Lineage(formerId, new Overlay(rows, List.of())));
+    }
+
+    /** Makes the table's next version, and adds it and its name to the transaction. */
+    TableState apply(@Nullable Draft draft, Transaction transaction, Uploads uploads) {
+        TableIdentifier name = change.name();
+        if (creates() && (draft == null || !draft.isNew())) {
+            Names.requireFree(nameRow, name, Names.Kind.TABLE);
+        }
+        if (draft == null || (draft.isNew() && !creates())) {
+            throw Names.noSuchTable(name);
+        }
+        if (creates()) {
+            Names.requireValid(transaction, name);
+        }
+        change().applyTo(draft, uploads);
+        TableState table = draft.finish(change().needsFile(), uploads);
+        transaction.edit(draft.lineage().rows().edits().all());
+
+        if (namedId != null && change.naming() != TableChange.Naming.KEEP) {
+            new Dropped(name, namedId, draft.nowMillis(), false).record(transaction);
+        }
+        if (creates()) {
+            transaction.put(Names.key(name), Names.tableRow(table.id()));
+            transaction.put(Names.uuidKey(table.definition().metadata().uuid()), Names.tableRow(table.id()));
+        }
+        new Changed(table.id(), name).record(transaction);
+        return table;
+    }
+}

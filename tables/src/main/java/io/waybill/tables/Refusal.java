@@ -1,0 +1,77 @@
+package io.waybill.tables;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Ascii;
+import io.waybill.protocol.Problem;
+import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.jspecify.annotations.Nullable;
+
+/** A request cannot be carried out. Whoever catches this records it before answering, so that it stays refused. */
+public final class Refusal extends RuntimeException {
+    private static final long serialVersionUID = 1;
+    private static final int MAX_MESSAGE_CHARS = 1000;
+
+    private final Problem problem;
+    private final transient @Nullable Receipt original;
+    private final boolean lostRace;
+
+    private Refusal(Problem problem, String message, @Nullable Receipt original, boolean lostRace) {
+        super(Ascii.truncate(message, MAX_MESSAGE_CHARS, "..."), null, false, false);
+        this.problem = problem;
+        this.original = original;
+        this.lostRace = lostRace;
+    }
+
+    public Refusal(Problem problem, String message) {
+        this(problem, message, null, false);
+    }
+
+    public static Refusal badRequest(String message) {
+        return new Refusal(Problem.BAD_REQUEST, message);
+    }
+
+    public static Refusal conflict(String message) {
+        return new Refusal(Problem.CONFLICT, message);
+    }
+
+    /** A conflict that only means someone else was quicker, which earns the writer a turn. */
+    public static Refusal lostRace(String message) {
+        return new Refusal(Problem.CONFLICT, message, null, true);
+    }
+
+    /** The request names files that may be live, so its sender must not clean them up. */
+    public static Refusal alreadyCommitted(String message, @Nullable Receipt original) {
+        return new Refusal(Problem.ALREADY_COMMITTED, message, original, false);
+    }
+
+    /** Runs Iceberg's parsers or builders on a caller's input, and turns their complaints into refusals. */
+    public static <T> T ifInvalid(Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (Refusal e) {
+            throw e;
+        } catch (CommitFailedException e) {
+            throw conflict(String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            throw badRequest(requireNonNullElse(e.getMessage(), e.toString()));
+        }
+    }
+
+    public Problem problem() {
+        return problem;
+    }
+
+    public String reason() {
+        return String.valueOf(getMessage());
+    }
+
+    public @Nullable Receipt original() {
+        return original;
+    }
+
+    public boolean isLostRace() {
+        return lostRace;
+    }
+}

@@ -1,0 +1,174 @@
+package io.waybill.tables.commit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.NewManifest;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
+
+/** A blind append, for which the catalog writes the manifests. Nothing that it does depends on the length of history. */
+public final class Append implements Change {
+    private final AppendRequest request;
+    private final long snapshotId;
+    private final boolean mayRebase;
+    private final Snapshots snapshots;
+    private final Manifests manifests;
+    private final Uploads requestUploads;
+
+    private @Nullable Definition writtenFor;
+    private @Nullable Once<Written> written;
+
+    private record Written(List<Manifest> manifests, List<String> paths, Map<String, String> summary) {}
+
+    /** @param requestUploads for the manifests, which every attempt shares */
+    public Append(
+            JsonNode body, boolean mayRebase, RandomGenerator random, Snapshots snapshots, Uploads requestUploads) {
+        this.request = Refusal.ifInvalid(() -> AppendRequest.parse(body));
+        this.snapshotId = requireNonNullElse(request.snapshotId(), random.nextLong(1, Long.MAX_VALUE));
+        this.mayRebase = mayRebase && RebaseRules.isBlind(request.summary());
+        this.snapshots = snapshots;
+        this.manifests = snapshots.manifests();
+        this.requestUploads = requestUploads;
+    }
+
+    @Override
+    public boolean addsSnapshot() {
+        return true;
+    }
+
+    @Override
+    public boolean needsFile() {
+        return false;
+    }
+
+    @Override
+    public @Nullable String tableUuid() {
+        return request.requirements().tableUuid();
+    }
+
+    @Override
+    public void prepare(Draft likelyBase) {
+        write(likelyBase.definition());
+    }
+
+    @Override
+    public @Nullable Receipt landedBefore(Lineage table) {
+        return Snapshots.earlier(table, request.snapshotId(), request.source(), request.summary());
+    }
+
+    @Override
+    public void applyTo(Draft draft, Uploads uploads) {
+        request.requirements().check(draft).forEach(assertion -> {
+            throw Requirements.failed(assertion, draft, "");
+        });
+        RebaseRules.requireSchema(draft.definition(), request.schemaId());
+        SnapshotRef branch = draft.refs().get(request.branch());
+        if (branch != null && branch.isTag()) {
+            throw Refusal.badRequest(request.branch() + " is a tag, not a branch");
+        }
+        // As in Iceberg, a new branch starts from main.
+        Long headId = draft.headOf(branch == null ? SnapshotRef.MAIN_BRANCH : request.branch());
+        if (request.assertsBase() && !Objects.equals(request.baseId(), headId)) {
+            if (!mayRebase) {
+                throw Refusal.lostRace(
+                        "Branch %s is at %d, not at %d".formatted(request.branch(), headId, request.baseId()));
+            }
+            RebaseRules.requireLineage(draft.lineage(), request.baseId(), headId, request.summary());
+        }
+
+        Written files = write(draft.definition());
+        SnapshotInfo parent = draft.lineage().snapshot(headId);
+        snapshots.build(
+                draft,
+                parent,
+                new SnapshotInfo(snapshotId, null, 0, 0, files.summary, "", null, null, null, null),
+                new Transplant.Result(files.manifests, manifests.of(parent)),
+                new Snapshots.Files(files.paths, Set.of(), request.source()),
+                uploads);
+        draft.setRef(
+                request.branch(),
+                (branch == null ? SnapshotRef.branchBuilder(snapshotId) : SnapshotRef.builderFrom(branch, snapshotId))
+                        .build());
+    }
+
+    /** Checks the files and writes their manifests: once, unless the table's definition changes meanwhile. */
+    private Written write(Definition table) {
+        if (written == null || !table.equals(writtenFor)) {
+            writtenFor = table;
+            written = new Once<>(() -> writeManifests(table, readFiles(table)));
+        }
+        return written.get();
+    }
+
+    private List<DataFile> readFiles(Definition table) {
+        if (table.metadata().properties().containsKey(TableProperties.ENCRYPTION_TABLE_KEY)) {
+            throw Refusal.badRequest("The catalog cannot write an encrypted table's manifests; use a standard commit");
+        }
+        List<DataFile> files = new ArrayList<>();
+        for (JsonNode json : request.dataFiles()) {
+            ContentFile<?> file = Refusal.ifInvalid(
+                    () -> ContentFileParser.fromJson(json, table.metadata().specsById()));
+            if (!(file instanceof DataFile data) || file.recordCount() < 0 || file.firstRowId() != null) {
+                throw Refusal.badRequest(
+                        file.location() + " must be a data file, with a record count and no first-row-id");
+            }
+            if (table.metadata().spec(file.specId()).isPartitioned()
+                    && file.partition().size() == 0) {
+                throw Refusal.badRequest(file.location() + " needs a partition");
+            }
+            files.add(data);
+        }
+        manifests
+                .warehouse()
+                .parallel()
+                .map(request.manifests(), location -> manifests.addedFiles(table, location))
+                .forEach(files::addAll);
+        return files;
+    }
+
+    private Written writeManifests(Definition table, List<DataFile> files) {
+        SnapshotSummary.Builder counts = SnapshotSummary.builder();
+        counts.setPartitionSummaryLimit((int) table.longProperty(TableProperties.WRITE_PARTITION_SUMMARY_LIMIT, 0));
+        Map<Integer, List<DataFile>> bySpec = files.stream().collect(Collectors.groupingBy(DataFile::specId));
+        List<Manifest> created = new ArrayList<>();
+        bySpec.forEach((specId, some) -> {
+            NewManifest manifest = Refusal.ifInvalid(() -> {
+                some.forEach(file -> counts.addedFile(table.metadata().spec(specId), file));
+                return manifests.build(table, specId, snapshotId, writer -> some.forEach(writer::add));
+            });
+            created.add(manifest.upload(requestUploads));
+        });
+        List<String> paths = files.stream().map(DataFile::location).toList();
+        manifests.warehouse().requireDataFiles(paths);
+
+        Map<String, String> summary = new LinkedHashMap<>();
+        summary.put(SnapshotInfo.OPERATION, DataOperations.APPEND);
+        summary.putAll(counts.build());
+        request.summary().forEach(summary::putIfAbsent);
+        return new Written(created, paths, summary);
+    }
+}

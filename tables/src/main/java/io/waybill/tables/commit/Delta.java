@@ -1,0 +1,134 @@
+package io.waybill.tables.commit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotSummary;
+
+/**
+ * What a writer's snapshot changes against its parent, read from the files themselves.
+ *
+ * @param list the snapshot's manifests
+ * @param created those that the parent lacks, with their entries
+ * @param dropped the parent's manifests that it lacks
+ * @param exact whether its entries declare every file that it adds and removes
+ */
+record Delta(
+        SnapshotInfo snapshot,
+        List<Manifest> parentList,
+        List<Manifest> list,
+        List<Created> created,
+        List<Manifest> dropped,
+        List<FileEntry> added,
+        List<FileEntry> removed,
+        boolean exact) {
+
+    record Created(Manifest manifest, List<FileEntry> entries) {}
+
+    /** Reads a snapshot's new manifests, and refuses it if it names a missing file or loses one unannounced. */
+    static Delta inspect(SnapshotInfo snapshot, Supplier<List<Manifest>> parent, Manifests manifests) {
+        Warehouse warehouse = manifests.warehouse();
+        List<Manifest> list = ManifestListReader.read(snapshot.manifestList(), warehouse.read(snapshot.manifestList()));
+        List<Manifest> parentList = parent.get();
+        List<Manifest> dropped = without(parentList, list);
+        List<Created> created = warehouse
+                .parallel()
+                .map(without(list, parentList), manifest -> new Created(manifest, manifests.entries(manifest)));
+        List<FileEntry> entries =
+                created.stream().flatMap(manifest -> manifest.entries.stream()).toList();
+        List<FileEntry> added = filter(entries, entry -> entry.wasAddedBy(snapshot.id()));
+        List<FileEntry> removed = filter(entries, entry -> entry.wasDeletedBy(snapshot.id()));
+
+        boolean exact = created.stream().allMatch(manifest -> manifest.manifest.snapshotId() == snapshot.id())
+                && liveFiles(list) == liveFiles(parentList) + added.size() - removed.size();
+        if (!exact) {
+            // The counts do not add up, so compare file by file.
+            List<FileEntry> before = warehouse.parallel().map(dropped, manifests::entries).stream()
+                    .flatMap(List::stream)
+                    .filter(FileEntry::isLive)
+                    .toList();
+            List<FileEntry> after = filter(entries, FileEntry::isLive);
+            Set<String> declared = identities(removed);
+            added = except(after, identities(before));
+            removed = except(before, identities(after));
+            requireAnnounced(snapshot, removed, except(removed, declared));
+        }
+        requireConsistent(snapshot, list, added, removed);
+        warehouse.requireDataFiles(added.stream().map(FileEntry::path).toList());
+        return new Delta(snapshot, parentList, list, created, dropped, added, removed, exact);
+    }
+
+    static Set<String> identities(List<FileEntry> files) {
+        return files.stream().map(FileEntry::identity).collect(Collectors.toSet());
+    }
+
+    /** The manifests of one list that another does not name. */
+    static List<Manifest> without(List<Manifest> list, List<Manifest> others) {
+        Set<String> paths = paths(others);
+        return list.stream()
+                .filter(manifest -> !paths.contains(manifest.path()))
+                .toList();
+    }
+
+    static Set<String> paths(List<Manifest> list) {
+        Set<String> paths = HashSet.newHashSet(list.size());
+        list.forEach(manifest -> paths.add(manifest.path()));
+        return paths;
+    }
+
+    /** A list that was built on an older parent than the snapshot names drops other writers' files without a word. */
+    private static void requireAnnounced(SnapshotInfo snapshot, List<FileEntry> removed, List<FileEntry> undeclared) {
+        long announced = requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L)
+                + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
+        boolean keepsCounts = snapshot.summary().keySet().stream().anyMatch(key -> key.endsWith("-files"));
+        if (!undeclared.isEmpty() && keepsCounts && removed.size() > announced) {
+            throw loses(snapshot, undeclared.getFirst());
+        }
+    }
+
+    private static void requireConsistent(
+            SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> added, List<FileEntry> removed) {
+        if (snapshot.is(DataOperations.APPEND)) {
+            removed.stream().filter(FileEntry::isData).findFirst().ifPresent(file -> {
+                throw loses(snapshot, file);
+            });
+        }
+        if (added.isEmpty() && requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L) > 0) {
+            throw Refusal.badRequest(
+                    "Snapshot " + snapshot.id() + " claims to add data files, but its manifests add none");
+        }
+        if (paths(list).size() < list.size()) {
+            throw Refusal.alreadyCommitted("Snapshot " + snapshot.id() + " lists a manifest twice", null);
+        }
+    }
+
+    private static Refusal loses(SnapshotInfo snapshot, FileEntry file) {
+        return Refusal.conflict("Snapshot %d would lose %s, which its parent has: its manifest list is out of date"
+                .formatted(snapshot.id(), file.path()));
+    }
+
+    private static long liveFiles(List<Manifest> list) {
+        return list.stream().mapToLong(Manifest::liveFiles).sum();
+    }
+
+    private static List<FileEntry> except(List<FileEntry> files, Set<String> identities) {
+        return filter(files, file -> !identities.contains(file.identity()));
+    }
+
+    private static List<FileEntry> filter(List<FileEntry> files, Predicate<FileEntry> test) {
+        return files.stream().filter(test).toList();
+    }
+}

@@ -1,0 +1,119 @@
+package io.waybill.tables.commit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.CheckCompatibility;
+import org.apache.iceberg.util.ContentFileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** When a commit may land on a newer snapshot than the one it was built on. Any doubt is a conflict. */
+final class RebaseRules {
+    /** Summary keys which show that the write read the table, or checked it for an earlier copy of itself. */
+    private static final List<String> READ_THE_TABLE = List.of(
+            "spark.merge-into.",
+            "spark.update.",
+            "spark.delete.",
+            "dependsOnTables",
+            SnapshotSummary.STAGED_WAP_ID_PROP,
+            SnapshotSummary.PUBLISHED_WAP_ID_PROP,
+            SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
+
+    private RebaseRules() {}
+
+    static boolean isMovable(SnapshotInfo snapshot) {
+        return (snapshot.is(DataOperations.APPEND) || snapshot.is(DataOperations.REPLACE))
+                && snapshot.keyId() == null
+                && isBlind(snapshot.summary());
+    }
+
+    static boolean isBlind(Map<String, String> summary) {
+        return summary.keySet().stream()
+                .noneMatch(key -> READ_THE_TABLE.stream().anyMatch(key::startsWith));
+    }
+
+    /** The base must be an ancestor of the head, with no commit of the same stream in between. */
+    static void requireLineage(
+            Lineage table, @Nullable Long baseId, @Nullable Long headId, Map<String, String> summary) {
+        Lineage.Landed base = baseId == null ? null : table.landed(baseId);
+        if (baseId != null && (base == null || !table.isAncestor(base.serial(), headId))) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: snapshot %d is not a known ancestor of %d".formatted(baseId, headId));
+        }
+        if (StreamMarks.movedSince(table, summary, base == null ? 0 : base.serial())) {
+            throw Refusal.lostRace("Cannot rebase: the same stream has committed since snapshot " + baseId);
+        }
+    }
+
+    /** Files that were written with one schema must be valid rows of the current one. */
+    static void requireSchema(Definition table, @Nullable Integer schemaId) {
+        TableMetadata metadata = table.metadata();
+        if (schemaId == null || schemaId == metadata.currentSchemaId()) {
+            return;
+        }
+        Schema written = metadata.schemasById().get(schemaId);
+        List<String> errors = written == null
+                ? List.of("schema " + schemaId + " is unknown")
+                : CheckCompatibility.writeCompatibilityErrors(metadata.schema(), written, false);
+        if (!errors.isEmpty()) {
+            throw Refusal.conflict("Cannot rebase: the schema has changed: " + errors.getFirst());
+        }
+    }
+
+    static void requireFiles(Definition table, Delta delta) {
+        boolean addsDeletes = !delta.added().stream().allMatch(FileEntry::isData);
+        if (!delta.exact() || addsDeletes || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: snapshot " + delta.snapshot().id() + " is no plain append or compaction");
+        }
+        if (delta.created().stream()
+                .anyMatch(created -> table.metadata().spec(created.manifest().partitionSpecId()) == null)) {
+            throw Refusal.conflict("Cannot rebase: a partition spec has been removed");
+        }
+    }
+
+    /** A compaction's new files hold the rows as of its base, so a later delete in its old files would be undone. */
+    static void requireNoNewDeletes(
+            Definition table, Delta delta, List<Manifest> onto, long baseSequence, Manifests manifests) {
+        Set<String> replaced = Delta.identities(delta.removed());
+        if (replaced.isEmpty()) {
+            return;
+        }
+        // Equality deletes still reach new files that keep an old sequence number.
+        boolean keepsSequence = delta.added().stream()
+                .allMatch(file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE) <= baseSequence);
+        List<Manifest> newer = Delta.without(onto, delta.parentList()).stream()
+                .filter(manifest -> !manifest.isData())
+                .toList();
+        for (List<DeleteFile> files :
+                manifests.warehouse().parallel().map(newer, manifest -> manifests.deleteFiles(table, manifest))) {
+            for (DeleteFile file : files) {
+                boolean isNew = requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE) > baseSequence;
+                String target = ContentFileUtil.referencedDataFileLocation(file);
+                boolean isEquality = file.content() == FileContent.EQUALITY_DELETES;
+                if (isNew && target != null && replaced.contains(target)) {
+                    throw Refusal.conflict("Cannot rebase: rows of " + target + " have been deleted meanwhile");
+                }
+                if (isNew && (isEquality ? !keepsSequence : target == null)) {
+                    throw Refusal.lostRace(
+                            "Cannot rebase: " + file.location() + " may delete rows of the compacted files");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+package io.waybill.tables.commit;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot that a writer built and sent in a standard commit. */
+final class SentSnapshot {
+    private final SnapshotInfo sent;
+    private final Snapshots snapshots;
+    private final Manifests manifests;
+    private @Nullable Once<Delta> delta;
+
+    SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
+        this.sent = sent;
+        this.snapshots = snapshots;
+        this.manifests = snapshots.manifests();
+    }
+
+    SnapshotInfo sent() {
+        return sent;
+    }
+
+    @Nullable
+    Receipt earlier(Lineage table) {
+        return Snapshots.earlier(table, sent.id(), source(), sent.summary());
+    }
+
+    /** Reads and checks its files, once. Its parent is in the table, or is the snapshot before it in the same request. */
+    Delta inspect(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        if (delta == null) {
+            Supplier<List<Manifest>> parentList;
+            if (parentInRequest != null) {
+                if (parentInRequest.delta == null) {
+                    throw Refusal.badRequest("Snapshot " + sent.id() + " comes before its parent");
+                }
+                Once<Delta> parentDelta = parentInRequest.delta;
+                parentList = () -> parentDelta.get().list();
+            } else {
+                SnapshotInfo parent = retained(table, sent.parentId());
+                parentList = () -> manifests.of(parent);
+            }
+            delta = new Once<>(() -> Delta.inspect(sent, parentList, manifests));
+        }
+        return delta.get();
+    }
+
+    /** Whether another commit has taken its sequence number or row ids. */
+    boolean hasStaleNumbers(Draft draft, int formatVersion) {
+        return (formatVersion >= 2 && sent.sequenceNumber() <= draft.lastSequenceNumber())
+                || (formatVersion >= 3 && requireNonNullElse(sent.firstRowId(), -1L) < draft.nextRowId());
+    }
+
+    SnapshotInfo addUnchanged(Draft draft, @Nullable SentSnapshot parentInRequest) {
+        SnapshotInfo parent = retained(draft.lineage(), sent.parentId());
+        if (sent.keyId() != null) {
+            // An encrypted manifest list cannot be looked into.
+            var _ = manifests.warehouse().read(sent.manifestList());
+            snapshots.admit(draft, null, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source()));
+        } else {
+            Delta read = inspect(draft.lineage(), parentInRequest);
+            snapshots.admit(draft, parent, sent, read.list(), files(read));
+            Expiry.retire(draft, sent, read.dropped());
+        }
+        return sent;
+    }
+
+    /** Adds it with fresh numbers under a parent: its own, or one that descends from its own. */
+    SnapshotInfo addUnder(
+            Draft draft,
+            @Nullable Long parentId,
+            @Nullable SentSnapshot parentInRequest,
+            boolean rebased,
+            Uploads uploads) {
+        Lineage table = draft.lineage();
+        if (rebased) {
+            RebaseRules.requireSchema(draft.definition(), sent.schemaId());
+        }
+        Delta read = inspect(table, parentInRequest);
+        SnapshotInfo parent = retained(table, parentId);
+        List<Manifest> onto = manifests.of(parent);
+        if (rebased) {
+            RebaseRules.requireFiles(draft.definition(), read);
+            RebaseRules.requireNoNewDeletes(
+                    draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);
+        }
+        Transplant.Result content = Transplant.move(read, onto, draft.definition(), manifests, uploads);
+        return snapshots.build(draft, parent, sent, content, files(read), uploads);
+    }
+
+    /** The sequence number of the newest snapshot that the writer saw. */
+    private long baseSequence(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        Lineage.Landed base = sent.parentId() == null || parentInRequest != null
+                ? null
+                : table.landed(requireNonNull(sent.parentId()));
+        return base == null ? 0 : base.receipt().sequenceNumber();
+    }
+
+    private Snapshots.Files files(Delta read) {
+        return new Snapshots.Files(
+                read.added().stream().map(FileEntry::identity).toList(), Delta.identities(read.removed()), source());
+    }
+
+    private long source() {
+        return Snapshots.sourceOf(sent.manifestList());
+    }
+
+    private static @Nullable SnapshotInfo retained(Lineage table, @Nullable Long snapshotId) {
+        SnapshotInfo snapshot = table.snapshot(snapshotId);
+        if (snapshotId != null && snapshot == null) {
+            throw Refusal.lostRace("The parent snapshot " + snapshotId + " is not in the table");
+        }
+        return snapshot;
+    }
+}

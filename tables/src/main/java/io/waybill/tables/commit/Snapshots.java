@@ -1,0 +1,136 @@
+package io.waybill.tables.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListWriter;
+import io.waybill.tables.manifest.ManifestMerger;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
+public final class Snapshots {
+    private final Manifests manifests;
+    private final ManifestMerger merger;
+
+    /**
+     * A snapshot's files, for the guards.
+     *
+     * @param source a hash of what the writer sent
+     */
+    record Files(List<String> added, Set<String> removed, long source) {}
+
+    public Snapshots(Manifests manifests) {
+        this.manifests = manifests;
+        this.merger = new ManifestMerger(manifests);
+    }
+
+    Manifests manifests() {
+        return manifests;
+    }
+
+    /** Adds a snapshot unchanged. */
+    void admit(Draft draft, @Nullable SnapshotInfo parent, SnapshotInfo snapshot, List<Manifest> list, Files files) {
+        draft.addSnapshot(snapshot, files.source);
+        FileGuard.admit(draft, snapshot, files.added, files.removed);
+        StreamMarks.admit(draft, snapshot);
+        WriterSequence writer = WriterSequence.of(snapshot.summary());
+        if (writer != null) {
+            writer.record(draft);
+        }
+        manifests.advance(parent, snapshot, list);
+    }
+
+    /** Adds a snapshot with the sent one's id and summary. Its numbers, time and manifest list are made here. */
+    SnapshotInfo build(
+            Draft draft,
+            @Nullable SnapshotInfo parent,
+            SnapshotInfo sent,
+            Transplant.Result content,
+            Files files,
+            Uploads uploads) {
+        Definition table = draft.definition();
+        int formatVersion = table.formatVersion();
+        long sequenceNumber = formatVersion == 1 ? 0 : draft.lastSequenceNumber() + 1;
+        List<Manifest> kept =
+                content.kept().stream().filter(Manifest::hasLiveFiles).toList();
+
+        List<Manifest> list = new ArrayList<>();
+        content.created().forEach(manifest -> list.add(manifest.addedBy(sent.id(), sequenceNumber)));
+        for (Manifest manifest : merger.shorten(draft.tableId(), table, kept, uploads)) {
+            boolean merged = manifest.sequenceNumber() == Manifest.UNASSIGNED;
+            list.add(merged ? manifest.addedBy(sent.id(), sequenceNumber) : manifest);
+        }
+        if (formatVersion >= 2 && !list.stream().allMatch(Manifest::hasCounts)) {
+            throw Refusal.conflict("The table has manifests without file counts; rewrite its manifests first");
+        }
+        Long addedRows = formatVersion >= 3 ? assignRowIds(list, draft.nextRowId()) : null;
+        int created = (int) list.stream()
+                .filter(manifest -> manifest.snapshotId() == sent.id())
+                .count();
+        List<Manifest> parentList = manifests.of(parent);
+        int replaced = parentList.size() - (list.size() - created);
+
+        SnapshotInfo snapshot = new SnapshotInfo(
+                sent.id(),
+                parent == null ? null : parent.id(),
+                sequenceNumber,
+                Math.max(draft.nowMillis(), draft.base().loggedAtMillis()),
+                Summaries.under(parent, sent, created, list.size() - created, replaced),
+                manifests.newLocation(table, "snap"),
+                table.metadata().currentSchemaId(),
+                formatVersion >= 3 ? draft.nextRowId() : null,
+                addedRows,
+                null);
+        admit(draft, parent, snapshot, list, files);
+        if (replaced > 0) {
+            Expiry.retire(draft, snapshot, Delta.without(parentList, list));
+        }
+        uploads.put(snapshot.manifestList(), () -> ManifestListWriter.write(formatVersion, snapshot, list));
+        return snapshot;
+    }
+
+    /** The receipt of the snapshot with this id, or of the same writer and sequence number, if either has landed. */
+    static @Nullable Receipt earlier(
+            Lineage table, @Nullable Long snapshotId, long source, Map<String, String> summary) {
+        Lineage.Landed landed = snapshotId == null ? null : table.landed(snapshotId);
+        if (landed != null && landed.source() != source) {
+            throw Refusal.alreadyCommitted(
+                    "Snapshot " + snapshotId + " has already landed, with other files", landed.receipt());
+        }
+        if (landed != null) {
+            return landed.receipt();
+        }
+        WriterSequence writer = WriterSequence.of(summary);
+        return writer == null ? null : writer.earlier(table);
+    }
+
+    static long sourceOf(String sent) {
+        return Hashing.murmur3_128().hashString(sent, UTF_8).asLong();
+    }
+
+    /** Gives a range of row ids to each data manifest that has none, and returns how many that took. */
+    private static long assignRowIds(List<Manifest> list, long firstRowId) {
+        long next = firstRowId;
+        for (int i = 0; i < list.size(); i++) {
+            Manifest manifest = list.get(i);
+            if (manifest.isData() && manifest.firstRowId() == null) {
+                list.set(i, manifest.withFirstRowId(next));
+                next += manifest.liveRows();
+            }
+        }
+        return next - firstRowId;
+    }
+}

@@ -1,0 +1,230 @@
+package io.waybill.tables.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
+
+/** A commit in the Iceberg REST protocol: requirements, and updates in order. */
+public final class StandardCommit implements Change {
+    public static final String REBASE_ENABLED = "waybill.rebase.enabled";
+
+    private static final String REBASE_ADVICE = ". If this table's appends never depend on what it holds, "
+            + REBASE_ENABLED + "=true lets them land together";
+
+    private final Requirements requirements;
+    private final List<MetadataUpdate> updates;
+    private final Predicate<Definition> consent;
+    private final boolean needsFile;
+    private final Warehouse warehouse;
+    private final SequencedMap<Long, SentSnapshot> sent = new LinkedHashMap<>();
+    private final Map<Long, String> branches = new HashMap<>();
+    private final Once<Boolean> statisticsExist;
+
+    /** @param consent whether the writer, or the table's owner, allows a rebase */
+    public StandardCommit(
+            UpdateTableRequest request, Predicate<Definition> consent, boolean needsFile, Snapshots snapshots) {
+        this.requirements = new Requirements(request.requirements());
+        this.updates = request.updates();
+        this.consent = consent;
+        this.needsFile = needsFile;
+        this.warehouse = snapshots.manifests().warehouse();
+        this.statisticsExist = new Once<>(() -> {
+            warehouse.requireDataFiles(Updates.statisticsFiles(updates));
+            return true;
+        });
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.AddSnapshot add) {
+                SnapshotInfo snapshot = SnapshotInfo.of(add.snapshot());
+                if (sent.put(snapshot.id(), new SentSnapshot(snapshot, snapshots)) != null) {
+                    throw Refusal.alreadyCommitted("The commit adds snapshot " + snapshot.id() + " twice", null);
+                }
+            } else if (update instanceof MetadataUpdate.SetSnapshotRef ref
+                    && Updates.refOf(ref).isBranch()) {
+                assignBranch(ref);
+            }
+        }
+    }
+
+    public boolean createsTable() {
+        return requirements.createsTable();
+    }
+
+    @Override
+    public boolean addsSnapshot() {
+        return !sent.isEmpty();
+    }
+
+    @Override
+    public boolean needsFile() {
+        return needsFile;
+    }
+
+    @Override
+    public @Nullable String tableUuid() {
+        // A commit that creates its table asserts no UUID, but assigns one.
+        return updates.stream()
+                .filter(MetadataUpdate.AssignUUID.class::isInstance)
+                .map(update -> ((MetadataUpdate.AssignUUID) update).uuid())
+                .findFirst()
+                .orElse(requirements.tableUuid());
+    }
+
+    @Override
+    public void prepare(Draft likelyBase) {
+        // Reading the files of a commit that has already lost would only delay its retry.
+        if (requirements.check(likelyBase).isEmpty() || mayRebase(likelyBase)) {
+            for (SentSnapshot snapshot : sent.values()) {
+                if (snapshot.sent().keyId() == null) {
+                    snapshot.inspect(likelyBase.lineage(), parentInRequest(snapshot));
+                }
+            }
+            statisticsExist.get();
+        }
+    }
+
+    @Override
+    public @Nullable Receipt landedBefore(Lineage table) {
+        return Change.allOrNone(List.copyOf(sent.reversed().values()), snapshot -> snapshot.earlier(table));
+    }
+
+    @Override
+    public void applyTo(Draft draft, Uploads uploads) {
+        Set<String> overtaken = new HashSet<>();
+        for (AssertRefSnapshotID assertion : requirements.check(draft)) {
+            if (!branches.containsValue(assertion.refName())
+                    || draft.headOf(assertion.refName()) == null
+                    || !mayRebase(draft)) {
+                boolean couldRebase =
+                        isMovable() && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
+                throw Requirements.failed(assertion, draft, couldRebase ? REBASE_ADVICE : "");
+            }
+            overtaken.add(assertion.refName());
+        }
+        Updates applier = new Updates(draft, updates, warehouse);
+        Placement placement = new Placement(draft, overtaken, uploads);
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.AddSnapshot add) {
+                SentSnapshot snapshot = requireNonNull(sent.get(add.snapshot().snapshotId()));
+                placement.add(snapshot, applier.formatVersion());
+            } else {
+                applier.apply(update, placement.renumbered);
+            }
+        }
+        applier.finish();
+        statisticsExist.get();
+    }
+
+    /** A branch that is set to a new snapshot also takes that snapshot's new ancestors. */
+    private void assignBranch(MetadataUpdate.SetSnapshotRef ref) {
+        SentSnapshot snapshot = sent.get(ref.snapshotId());
+        while (snapshot != null && branches.putIfAbsent(snapshot.sent().id(), ref.name()) == null) {
+            snapshot = parentInRequest(snapshot);
+        }
+    }
+
+    private @Nullable SentSnapshot parentInRequest(SentSnapshot snapshot) {
+        return sent.get(snapshot.sent().parentId());
+    }
+
+    private boolean mayRebase(Draft draft) {
+        return !draft.isNew() && isMovable() && consent.test(draft.definition());
+    }
+
+    /** Whether it does nothing but put appends and compactions on branches. */
+    private boolean isMovable() {
+        return !sent.isEmpty()
+                && updates.stream().allMatch(update -> switch (update) {
+                    case MetadataUpdate.AddSnapshot add ->
+                        branches.containsKey(add.snapshot().snapshotId());
+                    case MetadataUpdate.SetSnapshotRef ref -> ref.name().equals(branches.get(ref.snapshotId()));
+                    case MetadataUpdate.SetStatistics _, MetadataUpdate.RemoveStatistics _ -> true;
+                    default -> false;
+                })
+                && sent.values().stream().allMatch(snapshot -> RebaseRules.isMovable(snapshot.sent()));
+    }
+
+    /** Decides, in one attempt, where each of the request's snapshots goes. */
+    private final class Placement {
+        private final Draft draft;
+        private final Set<String> overtaken;
+        private final Uploads uploads;
+        private final Map<Long, SnapshotInfo> renumbered = new HashMap<>();
+        private final Set<Long> rebased = new HashSet<>();
+
+        Placement(Draft draft, Set<String> overtaken, Uploads uploads) {
+            this.draft = draft;
+            this.overtaken = overtaken;
+            this.uploads = uploads;
+        }
+
+        void add(SentSnapshot snapshot, int formatVersion) {
+            SnapshotInfo info = snapshot.sent();
+            SentSnapshot inRequest = parentInRequest(snapshot);
+            String branch = branches.get(info.id());
+            Long parentId = info.parentId();
+            if (branch != null && inRequest == null) {
+                parentId = parentOn(branch, info, formatVersion);
+            }
+            if (!Objects.equals(parentId, info.parentId()) || rebased.contains(parentId)) {
+                rebased.add(info.id());
+            }
+            boolean follows = rebased.contains(info.id()) || renumbered.containsKey(parentId);
+            if (!follows && !snapshot.hasStaleNumbers(draft, formatVersion)) {
+                if (formatVersion == 1 && info.sequenceNumber() != 0) {
+                    throw Refusal.conflict("Format version 1 has no sequence numbers");
+                }
+                snapshot.addUnchanged(draft, inRequest);
+            } else if (follows || (parentId == null && info.keyId() == null) || mayRebase(draft)) {
+                renumbered.put(
+                        info.id(), snapshot.addUnder(draft, parentId, inRequest, rebased.contains(info.id()), uploads));
+            } else {
+                throw Refusal.lostRace(
+                        "Another commit has taken the sequence number or row ids of snapshot " + info.id());
+            }
+        }
+
+        /** The parent that a snapshot must have, so that the branch loses nothing that its writer did not mean to discard. */
+        private @Nullable Long parentOn(String branch, SnapshotInfo snapshot, int formatVersion) {
+            Long head = draft.headOf(branch);
+            if (head == null || head.equals(snapshot.parentId())) {
+                return snapshot.parentId();
+            }
+            if (overtaken.contains(branch)) {
+                if (formatVersion >= 2 && snapshot.sequenceNumber() == 0) {
+                    throw Refusal.lostRace("Cannot rebase: the table's format version has changed");
+                }
+                RebaseRules.requireLineage(draft.lineage(), snapshot.parentId(), head, snapshot.summary());
+                return head;
+            }
+            // REPLACE TABLE starts a new history, and asserts nothing about the old one.
+            boolean asserted =
+                    requirements.refs().stream().anyMatch(ref -> ref.refName().equals(branch));
+            if (snapshot.parentId() == null && !(asserted && snapshot.is(DataOperations.APPEND))) {
+                return null;
+            }
+            throw Refusal.lostRace("Snapshot %d has parent %d, but branch %s is at %d"
+                    .formatted(snapshot.id(), snapshot.parentId(), branch, head));
+        }
+    }
+}

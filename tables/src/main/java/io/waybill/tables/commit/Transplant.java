@@ -1,0 +1,165 @@
+package io.waybill.tables.commit;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestWriter;
+
+/** Carries what a snapshot changed over to another parent. Whether that is right is for {@link RebaseRules} to say. */
+final class Transplant {
+    private final Delta delta;
+    private final Definition table;
+    private final Manifests manifests;
+    private final Uploads uploads;
+    private final long snapshotId;
+    private final long sentSequence;
+
+    private final List<Manifest> created = new ArrayList<>();
+    private final Map<String, Manifest> kept = new LinkedHashMap<>();
+
+    /** The new snapshot's own manifests, and those of its new parent that it keeps. */
+    record Result(List<Manifest> created, List<Manifest> kept) {}
+
+    private Transplant(Delta delta, Definition table, Manifests manifests, Uploads uploads) {
+        this.delta = delta;
+        this.table = table;
+        this.manifests = manifests;
+        this.uploads = uploads;
+        this.snapshotId = delta.snapshot().id();
+        this.sentSequence = delta.snapshot().sequenceNumber();
+    }
+
+    static Result move(Delta delta, List<Manifest> onto, Definition table, Manifests manifests, Uploads uploads) {
+        Transplant transplant = new Transplant(delta, table, manifests, uploads);
+        onto.forEach(manifest -> transplant.kept.put(manifest.path(), manifest));
+        if (!transplant.graft(ManifestContent.DELETES)) {
+            throw cannotMove(delta);
+        }
+        if (!transplant.graft(ManifestContent.DATA)) {
+            transplant.rewrite();
+        }
+        return new Result(transplant.created, List.copyOf(transplant.kept.values()));
+    }
+
+    /** Swaps the writer's manifests in whole, which works if the ones that they replace are untouched. */
+    private boolean graft(ManifestContent content) {
+        List<Manifest> replaced = delta.dropped().stream()
+                .filter(manifest -> manifest.content() == content && manifest.hasLiveFiles())
+                .toList();
+        List<Delta.Created> own = delta.created().stream()
+                .filter(it -> it.manifest().content() == content)
+                .toList();
+        if (!replaced.stream().allMatch(manifest -> manifest.isSameAs(kept.get(manifest.path())))
+                || own.stream().anyMatch(this::isTied)) {
+            return false;
+        }
+        replaced.forEach(manifest -> kept.remove(manifest.path()));
+        own.forEach(it -> created.add(it.manifest().withFirstRowId(null)));
+        return true;
+    }
+
+    /** Takes only the files that the writer added and removed, and writes manifests for them where needed. */
+    private void rewrite() {
+        if (!delta.exact()
+                || (delta.added().isEmpty()
+                        && delta.removed().isEmpty()
+                        && !delta.snapshot().is(DataOperations.APPEND))) {
+            throw cannotMove(delta);
+        }
+        removeFiles();
+        for (Delta.Created own : delta.created()) {
+            long added = own.entries().stream()
+                    .filter(entry -> entry.wasAddedBy(snapshotId))
+                    .count();
+            if (own.manifest().isData() && added > 0) {
+                boolean reusable = added == own.entries().size() && !isTied(own);
+                created.add(reusable ? own.manifest().withFirstRowId(null) : onlyAdded(own.manifest()));
+            }
+        }
+    }
+
+    private Manifest onlyAdded(Manifest source) {
+        List<Manifests.LiveFile> files = manifests.liveFiles(table, source.withFirstRowId(null));
+        Consumer<ManifestWriter<DataFile>> entries = writer -> files.stream()
+                .filter(live -> live.entry().wasAddedBy(snapshotId))
+                .forEach(live -> {
+                    Long sequence = live.entry().dataSequenceNumber();
+                    if (sequence != null && sequence < sentSequence) {
+                        writer.add(live.file(), sequence);
+                    } else {
+                        writer.add(live.file());
+                    }
+                });
+        return manifests
+                .build(table, source.partitionSpecId(), snapshotId, entries)
+                .upload(uploads);
+    }
+
+    private void removeFiles() {
+        Set<String> wanted = Delta.identities(
+                delta.removed().stream().filter(FileEntry::isData).toList());
+        if (wanted.isEmpty()) {
+            return;
+        }
+        // The files are in the manifests that the writer replaced, or in whatever those have been rewritten into since.
+        Set<String> replaced = Delta.paths(delta.dropped());
+        Set<String> known = Delta.paths(delta.parentList());
+        List<Manifest> suspects = kept.values().stream()
+                .filter(Manifest::isData)
+                .filter(it -> replaced.contains(it.path()) || (!known.contains(it.path()) && it.hasExistingFiles()))
+                .toList();
+        List<List<Manifests.LiveFile>> contents =
+                manifests.warehouse().parallel().map(suspects, suspect -> manifests.liveFiles(table, suspect));
+        Set<String> missing = new TreeSet<>(wanted);
+        contents.forEach(
+                files -> files.forEach(live -> missing.remove(live.entry().identity())));
+        if (!missing.isEmpty()) {
+            throw Refusal.conflict("Cannot rebase: " + missing.iterator().next() + " has been removed meanwhile");
+        }
+        for (int i = 0; i < suspects.size(); i++) {
+            if (contents.get(i).stream()
+                    .anyMatch(live -> wanted.contains(live.entry().identity()))) {
+                kept.remove(suspects.get(i).path());
+                created.add(without(suspects.get(i), contents.get(i), wanted));
+            }
+        }
+    }
+
+    private Manifest without(Manifest source, List<Manifests.LiveFile> files, Set<String> gone) {
+        Consumer<ManifestWriter<DataFile>> entries = writer -> files.forEach(live -> {
+            if (gone.contains(live.entry().identity())) {
+                writer.delete(
+                        live.file(),
+                        live.file().dataSequenceNumber(),
+                        live.file().fileSequenceNumber());
+            } else {
+                live.keepIn(writer);
+            }
+        });
+        return manifests
+                .build(table, source.partitionSpecId(), snapshotId, entries)
+                .upload(uploads);
+    }
+
+    private boolean isTied(Delta.Created own) {
+        return own.entries().stream().anyMatch(entry -> entry.wasAddedBy(snapshotId) && entry.isTiedTo(sentSequence));
+    }
+
+    private static Refusal cannotMove(Delta delta) {
+        return Refusal.lostRace(
+                "Cannot rebase: the manifests of snapshot " + delta.snapshot().id() + " only fit its own parent");
+    }
+}

@@ -1,0 +1,162 @@
+package io.waybill.tables.commit;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.iceberg.BlobMetadata;
+import org.apache.iceberg.GenericBlobMetadata;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionStatisticsFileParser;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StatisticsFile;
+import org.apache.iceberg.StatisticsFileParser;
+import org.apache.iceberg.TableMetadata;
+
+/** Applies a standard commit's updates, other than its new snapshots, to a draft. */
+final class Updates {
+    private final Draft draft;
+    private final Set<Long> removed = new HashSet<>();
+    private int formatVersion;
+
+    /** Changes the definition at once; Iceberg's builder knows those rules. */
+    Updates(Draft draft, List<MetadataUpdate> updates, Warehouse warehouse) {
+        this.draft = draft;
+        this.formatVersion =
+                draft.isNew() ? firstFormatVersion(updates) : draft.definition().formatVersion();
+        List<MetadataUpdate> defining =
+                updates.stream().filter(update -> !concernsSnapshots(update)).toList();
+        if (draft.isNew() || !defining.isEmpty()) {
+            draft.define(Refusal.ifInvalid(() -> redefine(defining)), warehouse);
+        }
+    }
+
+    /** As of the updates applied so far. */
+    int formatVersion() {
+        return formatVersion;
+    }
+
+    /** @param renumbered the request's snapshots that got new sequence numbers */
+    void apply(MetadataUpdate update, Map<Long, SnapshotInfo> renumbered) {
+        switch (update) {
+            case MetadataUpdate.UpgradeFormatVersion upgrade -> formatVersion = upgrade.formatVersion();
+            case MetadataUpdate.SetSnapshotRef ref -> setRef(ref.name(), refOf(ref));
+            case MetadataUpdate.RemoveSnapshotRef ref -> draft.removeRef(ref.name());
+            case MetadataUpdate.RemoveSnapshots remove -> removed.addAll(remove.snapshotIds());
+            case MetadataUpdate.SetStatistics set -> {
+                String json = StatisticsFileParser.toJson(renumber(set.statisticsFile(), renumbered));
+                draft.setStatistics(ListKind.STATISTICS, set.snapshotId(), json);
+            }
+            case MetadataUpdate.RemoveStatistics remove ->
+                draft.setStatistics(ListKind.STATISTICS, remove.snapshotId(), null);
+            case MetadataUpdate.SetPartitionStatistics set -> {
+                String json = PartitionStatisticsFileParser.toJson(set.partitionStatisticsFile());
+                draft.setStatistics(ListKind.PARTITION_STATISTICS, set.snapshotId(), json);
+            }
+            case MetadataUpdate.RemovePartitionStatistics remove ->
+                draft.setStatistics(ListKind.PARTITION_STATISTICS, remove.snapshotId(), null);
+            default -> {}
+        }
+    }
+
+    /** Removes snapshots in one pass, since a client sends each as an update of its own. */
+    void finish() {
+        draft.refs().forEach((name, ref) -> {
+            if (removed.contains(ref.snapshotId())) {
+                throw Refusal.conflict("Cannot remove snapshot " + ref.snapshotId() + ": " + name + " points to it");
+            }
+        });
+        draft.removeSnapshots(removed);
+    }
+
+    static SnapshotRef refOf(MetadataUpdate.SetSnapshotRef update) {
+        return Refusal.ifInvalid(() -> (update.type().equalsIgnoreCase("tag")
+                        ? SnapshotRef.tagBuilder(update.snapshotId())
+                        : SnapshotRef.branchBuilder(update.snapshotId()))
+                .minSnapshotsToKeep(update.minSnapshotsToKeep())
+                .maxSnapshotAgeMs(update.maxSnapshotAgeMs())
+                .maxRefAgeMs(update.maxRefAgeMs())
+                .build());
+    }
+
+    static List<String> statisticsFiles(List<MetadataUpdate> updates) {
+        List<String> paths = new ArrayList<>();
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.SetStatistics set) {
+                paths.add(set.statisticsFile().path());
+            } else if (update instanceof MetadataUpdate.SetPartitionStatistics set) {
+                paths.add(set.partitionStatisticsFile().path());
+            }
+        }
+        return paths;
+    }
+
+    private void setRef(String name, SnapshotRef ref) {
+        if (name.equals(SnapshotRef.MAIN_BRANCH) && ref.isTag()) {
+            throw Refusal.badRequest("Cannot set main to a tag, it must be a branch");
+        }
+        if (!draft.lineage().retains(ref.snapshotId())) {
+            throw Refusal.conflict("Cannot set " + name + " to unknown snapshot: " + ref.snapshotId());
+        }
+        draft.setRef(name, ref);
+    }
+
+    private TableMetadata redefine(List<MetadataUpdate> defining) {
+        TableMetadata before = draft.isNew() ? null : draft.definition().metadata();
+        TableMetadata.Builder builder =
+                before == null ? TableMetadata.buildFromEmpty(formatVersion) : TableMetadata.buildFrom(before);
+        defining.forEach(update -> update.applyTo(builder));
+        TableMetadata after =
+                requireNonNull(builder.build(), "A new table needs a schema, a spec, a sort order and a location");
+        checkArgument(before == null || after.uuid().equalsIgnoreCase(before.uuid()), "A table's UUID cannot change");
+        return after;
+    }
+
+    private static StatisticsFile renumber(StatisticsFile file, Map<Long, SnapshotInfo> renumbered) {
+        List<BlobMetadata> blobs = new ArrayList<>();
+        for (BlobMetadata blob : file.blobMetadata()) {
+            SnapshotInfo source = renumbered.get(blob.sourceSnapshotId());
+            blobs.add(
+                    source == null
+                            ? blob
+                            : new GenericBlobMetadata(
+                                    blob.type(),
+                                    source.id(),
+                                    source.sequenceNumber(),
+                                    blob.fields(),
+                                    blob.properties()));
+        }
+        return new GenericStatisticsFile(
+                file.snapshotId(), file.path(), file.fileSizeInBytes(), file.fileFooterSizeInBytes(), blobs);
+    }
+
+    private static int firstFormatVersion(List<MetadataUpdate> updates) {
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.UpgradeFormatVersion upgrade) {
+                return upgrade.formatVersion();
+            }
+        }
+        return 2;
+    }
+
+    private static boolean concernsSnapshots(MetadataUpdate update) {
+        return update instanceof MetadataUpdate.AddSnapshot
+                || update instanceof MetadataUpdate.RemoveSnapshots
+                || update instanceof MetadataUpdate.SetSnapshotRef
+                || update instanceof MetadataUpdate.RemoveSnapshotRef
+                || update instanceof MetadataUpdate.SetStatistics
+                || update instanceof MetadataUpdate.RemoveStatistics
+                || update instanceof MetadataUpdate.SetPartitionStatistics
+                || update instanceof MetadataUpdate.RemovePartitionStatistics;
+    }
+}

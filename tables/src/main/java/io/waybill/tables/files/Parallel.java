@@ -1,0 +1,67 @@
+package io.waybill.tables.files;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.base.Throwables;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Overlaps blocking calls. */
+public final class Parallel {
+    private static final int MAX_WIDTH = 64;
+
+    private final Executor executor;
+
+    public Parallel(Executor executor) {
+        this.executor = executor;
+    }
+
+    public <T, R> List<R> map(List<T> items, Function<T, R> work) {
+        List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
+        AtomicInteger next = new AtomicInteger();
+        Runnable worker = () -> {
+            try {
+                for (int i = next.getAndIncrement(); i < items.size(); i = next.getAndIncrement()) {
+                    results.set(i, work.apply(items.get(i)));
+                }
+            } finally {
+                next.set(items.size()); // After a failure the others stop too.
+            }
+        };
+        List<CompletableFuture<Void>> others = IntStream.range(1, Math.min(items.size(), MAX_WIDTH))
+                .mapToObj(_ -> start(worker))
+                .toList();
+        worker.run();
+        others.forEach(Parallel::await);
+        return results;
+    }
+
+    public <T> void forEach(List<T> items, Consumer<T> work) {
+        map(items, item -> {
+            work.accept(item);
+            return item;
+        });
+    }
+
+    public CompletableFuture<Void> start(Runnable task) {
+        return CompletableFuture.runAsync(task, executor);
+    }
+
+    /** Waits for a future, and throws its failure as it was thrown. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            Throwables.throwIfUnchecked(requireNonNullElse(e.getCause(), e));
+            throw e;
+        }
+    }
+}

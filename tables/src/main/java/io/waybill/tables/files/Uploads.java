@@ -1,0 +1,34 @@
+package io.waybill.tables.files;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The files that one commit is writing. They are awaited before it is proposed, and deleted if it never lands. */
+public final class Uploads {
+    private final Warehouse warehouse;
+    private final Map<String, CompletableFuture<Void>> writes = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    public Uploads(Warehouse warehouse) {
+        this.warehouse = warehouse;
+    }
+
+    public void put(String location, Supplier<byte[]> content) {
+        writes.put(location, warehouse.write(location, content));
+    }
+
+    public void await() {
+        writes.values().forEach(Parallel::await);
+    }
+
+    /** Only for files that no command can make live any more. */
+    public void discard() {
+        writes.forEach((location, write) -> {
+            var _ = write.thenRun(() -> {
+                var _ = warehouse.parallel().start(() -> warehouse.delete(location));
+            });
+        });
+    }
+}

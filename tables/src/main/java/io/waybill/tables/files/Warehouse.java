@@ -1,0 +1,158 @@
+package io.waybill.tables.files;
+
+import io.waybill.tables.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The catalog's only way to storage. It refuses every location outside the configured ones. */
+public final class Warehouse {
+    /** The largest file that the catalog reads, before and after decompression. */
+    public static final int MAX_FILE_BYTES = 512 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Warehouse.class);
+
+    private final FileIO io;
+    private final List<String> roots;
+    private final boolean checkDataFiles;
+    private final Parallel parallel;
+    private final Map<String, CompletableFuture<Void>> writing = new ConcurrentHashMap<>();
+
+    public Warehouse(FileIO io, List<String> roots, boolean checkDataFiles, Parallel parallel) {
+        this.io = io;
+        this.roots = roots.stream().map(LocationUtil::stripTrailingSlash).toList();
+        this.checkDataFiles = checkDataFiles;
+        this.parallel = parallel;
+    }
+
+    /** Where new tables go. */
+    public String root() {
+        return roots.getFirst();
+    }
+
+    public Parallel parallel() {
+        return parallel;
+    }
+
+    public boolean contains(String location) {
+        return roots.stream().anyMatch(root -> Locations.isUnder(root, location));
+    }
+
+    public void requireInside(String location) {
+        if (!contains(location)) {
+            throw Refusal.badRequest(location + " is outside the warehouse " + String.join(", ", roots));
+        }
+    }
+
+    /** Refuses a table location that is outside, or that S3 clients would disagree about. */
+    public void requireDirectory(String location) {
+        requireInside(location);
+        if (location.contains("?") || location.contains("#")) {
+            throw Refusal.badRequest("A location cannot hold ? or #, as " + location + " does");
+        }
+    }
+
+    /** Refuses data, delete and statistics files that are outside the warehouse or missing. */
+    public void requireDataFiles(Collection<String> locations) {
+        if (!checkDataFiles) {
+            return;
+        }
+        parallel.forEach(locations.stream().distinct().toList(), location -> {
+            boolean inside = contains(location);
+            if (!inside || !exists(location)) {
+                throw Refusal.badRequest("File %s %s. The node setting check-data-files=false admits files unchecked"
+                        .formatted(location, inside ? "does not exist" : "is outside the warehouse"));
+            }
+        });
+    }
+
+    public boolean exists(String location) {
+        requireInside(location);
+        try {
+            return io.newInputFile(location).exists();
+        } catch (RuntimeException e) {
+            throw new StorageException(location, e);
+        }
+    }
+
+    /** The bytes of a file that a request depends on. */
+    public byte[] read(String location) {
+        byte[] bytes = readIfPresent(location);
+        if (bytes == null) {
+            throw Refusal.badRequest("File " + location + " does not exist");
+        }
+        return bytes;
+    }
+
+    public byte @Nullable [] readIfPresent(String location) {
+        requireInside(location);
+        // A commit may build on a file that the commit before it is still writing.
+        CompletableFuture<Void> write = writing.get(location);
+        if (write != null) {
+            Parallel.await(write);
+        }
+        try (InputStream in = io.newInputFile(location).newStream()) {
+            return readBounded(in, location);
+        } catch (NotFoundException e) {
+            return null;
+        } catch (Refusal e) {
+            throw e;
+        } catch (IOException | RuntimeException e) {
+            throw new StorageException(location, e);
+        }
+    }
+
+    public static byte[] readBounded(InputStream in, String location) throws IOException {
+        byte[] bytes = in.readNBytes(MAX_FILE_BYTES + 1);
+        if (bytes.length > MAX_FILE_BYTES) {
+            throw Refusal.badRequest("File " + location + " holds more than " + (MAX_FILE_BYTES >> 20) + " MB");
+        }
+        return bytes;
+    }
+
+    /** For Iceberg's own purge, which then reads and deletes only inside the warehouse. */
+    public FileIO asFileIo() {
+        return new ReadingFileIo(location -> new InMemoryInputFile(location, read(location)), this::delete);
+    }
+
+    /** Produces and writes a file in the background. */
+    CompletableFuture<Void> write(String location, Supplier<byte[]> content) {
+        requireInside(location);
+        CompletableFuture<Void> write = parallel.start(() -> {
+            byte[] bytes = content.get();
+            try (OutputStream out = io.newOutputFile(location).createOrOverwrite()) {
+                out.write(bytes);
+            } catch (IOException | RuntimeException e) {
+                throw new StorageException(location, e);
+            }
+        });
+        writing.put(location, write);
+        return write.whenComplete((_, _) -> writing.remove(location));
+    }
+
+    /** Returns whether the file is gone. A file that stays behind only wastes space. */
+    public boolean delete(String location) {
+        try {
+            if (contains(location)) {
+                io.deleteFile(location);
+            }
+            return true;
+        } catch (RuntimeException e) {
+            LOG.debug("Could not delete a file", e);
+            return false;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Access to the warehouse, and to nothing outside it. */
+package io.waybill.tables.files;

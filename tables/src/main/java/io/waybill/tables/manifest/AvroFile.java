@@ -1,0 +1,204 @@
+package io.waybill.tables.manifest;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Warehouse;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Inflater;
+import java.util.zip.InflaterInputStream;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.BinaryEncoder;
+import org.apache.avro.io.Decoder;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
+
+/**
+ * Avro's container format, for files of a few records. Avro's own reader and writer parse or print the schema for each
+ * file, which costs several times more than the records do.
+ */
+final class AvroFile {
+    private static final int MAX_CACHED_SCHEMA_BYTES = 4 << 20;
+    private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
+    private static final LoadingCache<ByteBuffer, Schema> SCHEMAS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_SCHEMA_BYTES)
+            .weigher((ByteBuffer text, Schema _) -> text.capacity())
+            .build(text ->
+                    new Schema.Parser().parse(UTF_8.decode(text.duplicate()).toString()));
+
+    interface RecordReader<T> {
+        T read(Schema schema, Decoder in) throws IOException;
+    }
+
+    interface RecordWriter<T> {
+        void write(T record, Encoder out) throws IOException;
+    }
+
+    interface FieldReader {
+        /** Reads a field's value and returns true, or returns false to have it skipped. */
+        boolean read(String name, Schema type) throws IOException;
+    }
+
+    private AvroFile() {}
+
+    static <T> List<T> read(String location, byte[] file, RecordReader<T> reader) {
+        try {
+            BinaryDecoder in = DecoderFactory.get().binaryDecoder(file, null);
+            Map<String, byte[]> header = readHeader(in, file.length);
+            String codec = new String(header.getOrDefault(DataFileConstants.CODEC, new byte[0]), UTF_8);
+            boolean deflated = codec.equals(DataFileConstants.DEFLATE_CODEC);
+            if (!deflated && !codec.isEmpty() && !codec.equals(DataFileConstants.NULL_CODEC)) {
+                return readWithAvro(file, reader);
+            }
+            Schema schema = SCHEMAS.get(ByteBuffer.wrap(requireNonNull(header.get(DataFileConstants.SCHEMA))));
+            List<T> records = new ArrayList<>();
+            while (!in.isEnd()) {
+                long count = in.readLong();
+                byte[] stored = readBytes(in, file.length);
+                byte[] block = deflated ? inflate(stored, location) : stored;
+                checkArgument(count <= block.length, "a block holds fewer records than it claims");
+                Decoder blockIn = DecoderFactory.get().binaryDecoder(block, null);
+                for (long i = 0; i < count; i++) {
+                    records.add(reader.read(schema, blockIn));
+                }
+                in.skipFixed(DataFileConstants.SYNC_SIZE);
+            }
+            return records;
+        } catch (IOException | RuntimeException e) {
+            throw invalid(location, e);
+        }
+    }
+
+    static Map<String, String> metadata(String location, byte[] file) {
+        try {
+            Map<String, byte[]> header = readHeader(DecoderFactory.get().binaryDecoder(file, null), file.length);
+            return Maps.transformValues(header, value -> new String(value, UTF_8));
+        } catch (IOException | RuntimeException e) {
+            throw invalid(location, e);
+        }
+    }
+
+    /** Offers each non-null field of a record to the reader. */
+    static void readFields(Schema record, Decoder in, FieldReader reader) throws IOException {
+        for (Schema.Field field : record.getFields()) {
+            Schema type = resolve(field.schema(), in);
+            if (type.getType() != Schema.Type.NULL && !reader.read(field.name(), type)) {
+                GenericDatumReader.skip(type, in);
+            }
+        }
+    }
+
+    /** The branch that a union takes at this point. */
+    static Schema resolve(Schema type, Decoder in) throws IOException {
+        return type.isUnion() ? type.getTypes().get(in.readIndex()) : type;
+    }
+
+    static <T> byte[] write(byte[] schema, Map<String, String> metadata, List<T> records, RecordWriter<T> writer) {
+        try {
+            ByteArrayOutputStream file = new ByteArrayOutputStream(8192);
+            BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(file, null);
+            out.writeFixed(DataFileConstants.MAGIC);
+            out.writeLong(metadata.size() + 2L);
+            out.writeString(DataFileConstants.SCHEMA);
+            out.writeBytes(schema);
+            out.writeString(DataFileConstants.CODEC);
+            out.writeString(DataFileConstants.DEFLATE_CODEC);
+            for (Map.Entry<String, String> entry : metadata.entrySet()) {
+                out.writeString(entry.getKey());
+                out.writeString(entry.getValue());
+            }
+            out.writeLong(0);
+            out.writeFixed(SYNC);
+            if (!records.isEmpty()) {
+                out.writeLong(records.size());
+                out.writeBytes(deflate(records, writer));
+                out.writeFixed(SYNC);
+            }
+            return file.toByteArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Refusal invalid(String location, Exception cause) {
+        return Refusal.badRequest("File " + location + " is not a valid Iceberg Avro file: " + cause);
+    }
+
+    private static Map<String, byte[]> readHeader(Decoder in, int fileLength) throws IOException {
+        byte[] magic = new byte[DataFileConstants.MAGIC.length];
+        in.readFixed(magic);
+        checkArgument(Arrays.equals(magic, DataFileConstants.MAGIC), "it does not start as Avro files do");
+        Map<String, byte[]> header = new HashMap<>();
+        for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
+            header.put(in.readString(), readBytes(in, fileLength));
+        }
+        in.skipFixed(DataFileConstants.SYNC_SIZE);
+        return header;
+    }
+
+    private static byte[] readBytes(Decoder in, int fileLength) throws IOException {
+        long length = in.readLong();
+        checkArgument(length >= 0 && length <= fileLength, "it is cut short");
+        byte[] bytes = new byte[(int) length];
+        in.readFixed(bytes);
+        return bytes;
+    }
+
+    private static byte[] inflate(byte[] block, String location) throws IOException {
+        try (Inflater inflater = new Inflater(true)) {
+            InputStream in = new InflaterInputStream(new ByteArrayInputStream(block), inflater, block.length);
+            return Warehouse.readBounded(in, location);
+        }
+    }
+
+    private static <T> byte[] deflate(List<T> records, RecordWriter<T> writer) throws IOException {
+        ByteArrayOutputStream block = new ByteArrayOutputStream(2048);
+        try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
+                OutputStream stream = new DeflaterOutputStream(block, deflater, 2048)) {
+            Encoder out = EncoderFactory.get().binaryEncoder(stream, null);
+            for (T record : records) {
+                writer.write(record, out);
+            }
+            out.flush();
+        }
+        return block.toByteArray();
+    }
+
+    /** For the codecs that few writers choose. */
+    private static <T> List<T> readWithAvro(byte[] file, RecordReader<T> reader) throws IOException {
+        GenericDatumReader<T> datumReader = new GenericDatumReader<>() {
+            @Override
+            public T read(T reuse, Decoder in) throws IOException {
+                return reader.read(getSchema(), in);
+            }
+        };
+        try (DataFileStream<T> records = new DataFileStream<>(new ByteArrayInputStream(file), datumReader)) {
+            return ImmutableList.copyOf(records.iterator());
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.waybill.tables.manifest;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.avro.Schema;
+import org.apache.avro.io.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/** As much of a manifest's entry as a commit's checks need, with what is written down kept apart from what is inherited. */
+public final class FileEntry {
+    private static final int ADDED = 1;
+    private static final int DELETED = 2;
+
+    private int status;
+    private long snapshotId;
+    private @Nullable Long dataSequenceNumber;
+    private @Nullable Long fileSequenceNumber;
+    private String path = "";
+    private long contentOffset;
+    private boolean hasRowId;
+    private final boolean isData;
+
+    private FileEntry(Manifest manifest) {
+        this.snapshotId = manifest.snapshotId();
+        this.isData = manifest.isData();
+    }
+
+    public static List<FileEntry> readAll(Manifest manifest, byte[] file) {
+        return AvroFile.read(manifest.path(), file, (schema, in) -> {
+            FileEntry entry = new FileEntry(manifest);
+            AvroFile.readFields(schema, in, (name, type) -> entry.readField(name, type, in));
+            checkArgument(!entry.path.isEmpty(), "an entry has no file_path");
+            return entry;
+        });
+    }
+
+    public String path() {
+        return path;
+    }
+
+    /** Tells files apart. Deletion vectors can share a path. */
+    public String identity() {
+        return contentOffset == 0 ? path : path + "#" + contentOffset;
+    }
+
+    public boolean isData() {
+        return isData;
+    }
+
+    public long snapshotId() {
+        return snapshotId;
+    }
+
+    public boolean isLive() {
+        return status != DELETED;
+    }
+
+    public boolean wasAddedBy(long snapshot) {
+        return status == ADDED && snapshotId == snapshot;
+    }
+
+    public boolean wasDeletedBy(long snapshot) {
+        return status == DELETED && snapshotId == snapshot;
+    }
+
+    /** Null if the file takes its snapshot's. */
+    public @Nullable Long dataSequenceNumber() {
+        return dataSequenceNumber;
+    }
+
+    /** Whether the entry spells out its own snapshot's sequence number, which ties its manifest to one attempt. */
+    public boolean isTiedTo(long sequenceNumber) {
+        return fileSequenceNumber != null || (dataSequenceNumber != null && dataSequenceNumber >= sequenceNumber);
+    }
+
+    public boolean hasRowId() {
+        return hasRowId;
+    }
+
+    private boolean readField(String name, Schema type, Decoder in) throws IOException {
+        switch (name) {
+            case "status" -> status = in.readInt();
+            case "snapshot_id" -> snapshotId = in.readLong();
+            case "sequence_number", "data_sequence_number" -> dataSequenceNumber = in.readLong();
+            case "file_sequence_number" -> fileSequenceNumber = in.readLong();
+            case "data_file" -> AvroFile.readFields(type, in, (inner, innerType) -> readField(inner, innerType, in));
+            case "file_path" -> path = in.readString();
+            case "content_offset" -> contentOffset = in.readLong();
+            case "first_row_id" -> hasRowId = in.readLong() >= 0;
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+}

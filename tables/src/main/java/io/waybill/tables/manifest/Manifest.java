@@ -1,0 +1,129 @@
+package io.waybill.tables.manifest;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.jspecify.annotations.Nullable;
+
+/** One entry of a manifest list. Iceberg's own class cannot be built or renumbered from outside its package. */
+public record Manifest(
+        String path,
+        long length,
+        int partitionSpecId,
+        ManifestContent content,
+        long sequenceNumber,
+        long minSequenceNumber,
+        Long snapshotId,
+        @Nullable Integer addedFilesCount,
+        @Nullable Integer existingFilesCount,
+        @Nullable Integer deletedFilesCount,
+        @Nullable Long addedRowsCount,
+        @Nullable Long existingRowsCount,
+        @Nullable Long deletedRowsCount,
+        @Nullable List<PartitionFieldSummary> partitions,
+        @Nullable ByteBuffer keyMetadata,
+        @Nullable Long firstRowId)
+        implements ManifestFile {
+
+    /** The sequence number of a manifest that is in no snapshot yet. */
+    public static final long UNASSIGNED = -1;
+
+    /** As part of a snapshot. Files that inherited the old sequence number get the new one. */
+    public Manifest addedBy(long snapshot, long sequence) {
+        boolean inherited = minSequenceNumber == UNASSIGNED || minSequenceNumber == sequenceNumber;
+        return with(this, snapshot, sequence, inherited ? sequence : minSequenceNumber, firstRowId);
+    }
+
+    public Manifest withFirstRowId(@Nullable Long rowId) {
+        return with(this, snapshotId, sequenceNumber, minSequenceNumber, rowId);
+    }
+
+    /** What Iceberg's manifest writer has just written. */
+    public static Manifest of(ManifestFile file) {
+        long snapshot = requireNonNullElse(file.snapshotId(), UNASSIGNED);
+        return with(file, snapshot, file.sequenceNumber(), file.minSequenceNumber(), file.firstRowId());
+    }
+
+    /** A data manifest of which only the file is known. */
+    static Manifest unlisted(String path, long length, int specId) {
+        return new Manifest(
+                path,
+                length,
+                specId,
+                ManifestContent.DATA,
+                0,
+                0,
+                UNASSIGNED,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null,
+                null);
+    }
+
+    public boolean isData() {
+        return content == ManifestContent.DATA;
+    }
+
+    public boolean hasLiveFiles() {
+        return hasAddedFiles() || hasExistingFiles();
+    }
+
+    /** Format version 1 lets writers leave the counts out. */
+    public boolean hasCounts() {
+        return addedFilesCount != null
+                && existingFilesCount != null
+                && addedRowsCount != null
+                && existingRowsCount != null;
+    }
+
+    public long liveFiles() {
+        return (long) requireNonNullElse(addedFilesCount, 0) + requireNonNullElse(existingFilesCount, 0);
+    }
+
+    public long liveRows() {
+        return requireNonNullElse(addedRowsCount, 0L) + requireNonNullElse(existingRowsCount, 0L);
+    }
+
+    /** Whether the files in both have the same sequence numbers and row ids. */
+    public boolean isSameAs(@Nullable Manifest other) {
+        return other != null
+                && path.equals(other.path)
+                && sequenceNumber == other.sequenceNumber
+                && Objects.equals(firstRowId, other.firstRowId);
+    }
+
+    @Override
+    public ManifestFile copy() {
+        return this;
+    }
+
+    private static Manifest with(
+            ManifestFile file, long snapshot, long sequence, long minSequence, @Nullable Long rowId) {
+        return new Manifest(
+                file.path(),
+                file.length(),
+                file.partitionSpecId(),
+                file.content(),
+                sequence,
+                minSequence,
+                snapshot,
+                file.addedFilesCount(),
+                file.existingFilesCount(),
+                file.deletedFilesCount(),
+                file.addedRowsCount(),
+                file.existingRowsCount(),
+                file.deletedRowsCount(),
+                file.partitions(),
+                file.keyMetadata(),
+                rowId);
+    }
+}

@@ -1,0 +1,2 @@
+/** Manifests and manifest lists. */
+package io.waybill.tables.manifest;

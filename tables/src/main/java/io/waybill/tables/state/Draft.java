@@ -1,0 +1,286 @@
+package io.waybill.tables.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotRefParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The next version of a table while a commit builds it. It keeps the table consistent; its callers decide what is allowed. */
+public final class Draft {
+    /** Iceberg's readers reject logs that step back by more than a minute, so no writer's clock is trusted further. */
+    private static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
+
+    private final long tableId;
+    private final Head base;
+    private final long version;
+    private final long stamp;
+    private final long nowMillis;
+    private final Overlay rows;
+    private final Lineage lineage;
+    private final DraftLists lists;
+    private final Map<String, SnapshotRef> refs = new TreeMap<>();
+    private final Map<Long, SnapshotInfo> added = new HashMap<>();
+
+    private @Nullable Definition definition;
+    private long definedAt;
+    private long lastSequenceNumber;
+    private long nextRowId;
+    private long snapshotsAdded;
+    private long loggedAtMillis;
+    private long updatedAtMillis;
+    private @Nullable SnapshotInfo lastAdded;
+    private boolean mainMoved;
+    private @Nullable String adoptedFile;
+
+    /** @param table the version to build on, or null for a new table */
+    public Draft(long tableId, @Nullable TableState table, Overlay rows, long stamp, long nowMillis) {
+        this.tableId = tableId;
+        this.base = table == null ? Head.NONE : table.head();
+        this.version = base.version() + 1;
+        this.stamp = stamp;
+        this.nowMillis = nowMillis;
+        this.rows = rows;
+        this.lineage = new Lineage(tableId, rows);
+        this.lists = new DraftLists(tableId, version, table, rows);
+        this.definedAt = base.definedAt();
+        this.lastSequenceNumber = base.lastSequenceNumber();
+        this.nextRowId = base.nextRowId();
+        this.snapshotsAdded = base.snapshotsAdded();
+        this.loggedAtMillis = base.loggedAtMillis();
+        this.updatedAtMillis = Math.max(nowMillis, base.updatedAtMillis());
+        if (table != null) {
+            this.definition = table.definition();
+            refs.putAll(table.refs());
+        }
+    }
+
+    public long tableId() {
+        return tableId;
+    }
+
+    public Head base() {
+        return base;
+    }
+
+    public boolean isNew() {
+        return base.version() == 0;
+    }
+
+    public long nowMillis() {
+        return nowMillis;
+    }
+
+    public Lineage lineage() {
+        return lineage;
+    }
+
+    public Definition definition() {
+        return requireNonNull(definition);
+    }
+
+    public long lastSequenceNumber() {
+        return lastSequenceNumber;
+    }
+
+    public long nextRowId() {
+        return nextRowId;
+    }
+
+    /** The {@linkplain Lineage.Landed#serial serial} of the newest snapshot. */
+    public long lastSerial() {
+        return snapshotsAdded;
+    }
+
+    /** Whether every snapshot after the one with this serial is the child of the one before. */
+    public boolean isOneRunSince(long serial) {
+        Lineage.Landed newest = lineage.landed(list(ListKind.SNAPSHOTS).lastSnapshotId());
+        return newest != null && newest.runStart() <= serial;
+    }
+
+    public Map<String, SnapshotRef> refs() {
+        return Collections.unmodifiableMap(refs);
+    }
+
+    public @Nullable Long headOf(String ref) {
+        SnapshotRef head = refs.get(ref);
+        return head == null ? null : head.snapshotId();
+    }
+
+    public HistoryList list(ListKind kind) {
+        return lists.get(kind);
+    }
+
+    public Receipt receipt() {
+        return lastAdded == null
+                ? new Receipt(tableId, version, stamp, Receipt.NO_SNAPSHOT, 0)
+                : new Receipt(tableId, version, stamp, lastAdded.id(), lastAdded.sequenceNumber());
+    }
+
+    public void define(TableMetadata metadata, Warehouse warehouse) {
+        Definition before = definition;
+        Definition after = Refusal.ifInvalid(() -> Definition.write(metadata, before, tableId, rows));
+        warehouse.requireDirectory(after.metadata().location());
+        warehouse.requireDirectory(after.metadataDirectory());
+        if (before != null && !before.metadataDirectory().equals(after.metadataDirectory())) {
+            MetadataFiles.rememberDirectory(rows, tableId, before.metadataDirectory());
+        }
+        definition = after;
+        definedAt = version;
+    }
+
+    public void addSnapshot(SnapshotInfo snapshot, long source) {
+        long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), snapshot.json());
+        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source);
+        raiseCounters(
+                snapshot.sequenceNumber(),
+                requireNonNullElse(snapshot.firstRowId(), 0L) + requireNonNullElse(snapshot.addedRows(), 0L));
+        added.put(snapshot.id(), snapshot);
+        lastAdded = snapshot;
+    }
+
+    /** Neither counter ever falls. */
+    public void raiseCounters(long sequenceNumber, long rowId) {
+        lastSequenceNumber = Math.max(lastSequenceNumber, sequenceNumber);
+        nextRowId = Math.max(nextRowId, rowId);
+    }
+
+    public void setRef(String name, SnapshotRef ref) {
+        mainMoved |= name.equals(SnapshotRef.MAIN_BRANCH) && !Objects.equals(headOf(name), ref.snapshotId());
+        refs.put(name, ref);
+        rows.put(refKey(name), SnapshotRefParser.toJson(ref).getBytes(UTF_8));
+    }
+
+    public void removeRef(String name) {
+        refs.remove(name);
+        rows.delete(refKey(name));
+    }
+
+    public void removeSnapshots(Collection<Long> snapshotIds) {
+        Set<Long> gone = snapshotIds.stream().filter(lineage::expire).collect(Collectors.toSet());
+        if (gone.isEmpty()) {
+            return;
+        }
+        gone.stream()
+                .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
+                .filter(key -> rows.get(key) != null)
+                .forEach(rows::delete);
+        for (ListKind kind : List.of(ListKind.SNAPSHOTS, ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {
+            lists.remove(kind, lists.about(kind, gone));
+        }
+        // A log with a hole would send time travel to the wrong snapshot, so all before the hole goes too.
+        List<Long> holes = lists.about(ListKind.SNAPSHOT_LOG, gone);
+        if (!holes.isEmpty()) {
+            lists.remove(
+                    ListKind.SNAPSHOT_LOG,
+                    list(ListKind.SNAPSHOT_LOG).find((ordinal, _) -> ordinal <= holes.getLast()));
+        }
+    }
+
+    /** Replaces a snapshot's statistics of one kind, or removes them. */
+    public void setStatistics(ListKind kind, long snapshotId, @Nullable String json) {
+        lists.remove(kind, lists.about(kind, Set.of(snapshotId)));
+        if (json != null) {
+            lists.add(kind, snapshotId, json.getBytes(UTF_8));
+        }
+    }
+
+    public void logSnapshot(long snapshotId, long atMillis) {
+        loggedAtMillis = Math.max(loggedAtMillis, atMillis);
+        String json = "{\"timestamp-ms\":" + atMillis + ",\"snapshot-id\":" + snapshotId + "}";
+        lists.add(ListKind.SNAPSHOT_LOG, snapshotId, json.getBytes(UTF_8));
+    }
+
+    public void logMetadataFile(String file, long atMillis) {
+        String json = "{\"timestamp-ms\":" + atMillis + ",\"metadata-file\":" + MetadataJson.quote(file) + "}";
+        lists.add(ListKind.METADATA_LOG, Receipt.NO_SNAPSHOT, json.getBytes(UTF_8));
+    }
+
+    /** Makes an existing file this version's metadata file. */
+    public void adoptFile(String file, long fileUpdatedAtMillis) {
+        adoptedFile = file;
+        updatedAtMillis = fileUpdatedAtMillis;
+        mainMoved = false;
+    }
+
+    /** Completes the version and its rows, and starts writing its metadata file if it is to have one. */
+    public TableState finish(boolean withFile, Uploads uploads) {
+        Long main = headOf(SnapshotRef.MAIN_BRANCH);
+        if (mainMoved && main != null) {
+            SnapshotInfo snapshot = added.get(main);
+            long at = snapshot == null
+                    ? nowMillis
+                    : Math.min(snapshot.timestampMillis(), nowMillis + MAX_CLOCK_LEAD_MILLIS);
+            logSnapshot(main, Math.max(at, loggedAtMillis));
+        }
+        if (base.file() != null) {
+            logMetadataFile(base.file(), base.updatedAtMillis());
+            trimMetadataLog();
+        }
+        String newFile = withFile ? MetadataFiles.location(definition(), tableId, version, stamp) : null;
+        String file = adoptedFile != null ? adoptedFile : newFile;
+        Head head = new Head(
+                version,
+                stamp,
+                definedAt,
+                lists.gapped() ? version : base.gappedAt(),
+                lastSequenceNumber,
+                nextRowId,
+                snapshotsAdded,
+                Math.max(updatedAtMillis, loggedAtMillis),
+                loggedAtMillis,
+                file,
+                file != null ? nowMillis : base.filedAtMillis(),
+                lists.firstOrdinals());
+        rows.put(Head.key(tableId), head.row());
+        TableState table = new TableState(tableId, head, definition(), refs, lists.finish());
+        if (adoptedFile == null && newFile != null) {
+            uploads.put(newFile, () -> MetadataJson.file(table));
+        }
+        return table;
+    }
+
+    private void trimMetadataLog() {
+        long keep = definition()
+                .longProperty(
+                        TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
+                        TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT);
+        HistoryList log = list(ListKind.METADATA_LOG);
+        long excess = log.size() - Math.max(keep, 1);
+        if (excess <= 0) {
+            return;
+        }
+        if (definition().metadata().propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
+            log.stream()
+                    .limit(excess)
+                    .map(entry -> JsonUtil.parse(
+                            new String(entry.json(), UTF_8),
+                            node -> node.get("metadata-file").asText()))
+                    .filter(file -> MetadataFiles.isCatalogs(file, tableId))
+                    .forEach(file -> Garbage.add(rows, nowMillis, file));
+        }
+        lists.remove(ListKind.METADATA_LOG, log.oldest((int) excess));
+    }
+
+    private byte[] refKey(String name) {
+        return RowKind.REF.of(tableId).text(name).pack();
+    }
+}

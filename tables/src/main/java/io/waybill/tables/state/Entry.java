@@ -1,0 +1,31 @@
+package io.waybill.tables.state;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+
+/**
+ * One element of a history list, as JSON.
+ *
+ * @param ordinal its place: the table version that added it, then its position within that version
+ * @param snapshotId the snapshot that it is about, if any
+ */
+public record Entry(long ordinal, long snapshotId, byte[] json) {
+    private static final int POSITION_BITS = 24;
+
+    static long firstOrdinalOf(long version) {
+        return version << POSITION_BITS;
+    }
+
+    static long versionOf(long ordinal) {
+        return ordinal >>> POSITION_BITS;
+    }
+
+    static Entry read(long ordinal, byte[] row) {
+        Unpacker in = new Unpacker(row);
+        return new Entry(ordinal, in.fixed(), in.rest());
+    }
+
+    byte[] row() {
+        return new Packer().fixed(snapshotId).raw(json).pack();
+    }
+}

@@ -1,0 +1,110 @@
+package io.waybill.tables.state;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The small row that every commit rewrites: the table's pointer.
+ *
+ * @param stamp drawn at random by the attempt that made this version, since a number alone could be another owner's
+ * @param definedAt the version that last changed the definition
+ * @param gappedAt the version that last removed anything but the oldest entries of a list
+ * @param snapshotsAdded how many snapshots the table has ever had
+ * @param loggedAtMillis the time of the last snapshot log entry
+ * @param file this version's metadata file, if it has one
+ * @param filedAtMillis when a version last had one
+ * @param firstOrdinals where each {@link ListKind} starts
+ */
+public record Head(
+        long version,
+        long stamp,
+        long definedAt,
+        long gappedAt,
+        long lastSequenceNumber,
+        long nextRowId,
+        long snapshotsAdded,
+        long updatedAtMillis,
+        long loggedAtMillis,
+        @Nullable String file,
+        long filedAtMillis,
+        long[] firstOrdinals) {
+
+    /** Before a table's first version. */
+    public static final Head NONE = new Head(0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, new long[ListKind.values().length]);
+
+    private static final int FORMAT = 1;
+
+    /** The head of a table, or null if there is no such table. */
+    public static @Nullable Head read(Rows rows, long tableId) {
+        byte[] row = rows.get(key(tableId));
+        if (row == null) {
+            return null;
+        }
+        Unpacker in = new Unpacker(row);
+        checkState(in.tag() == FORMAT, "Table %s is stored in a format that this release does not know", tableId);
+        return new Head(
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.number(),
+                in.flag() ? in.text() : null,
+                in.number(),
+                LongStream.range(0, ListKind.values().length)
+                        .map(_ -> in.number())
+                        .toArray());
+    }
+
+    static byte[] key(long tableId) {
+        return RowKind.HEAD.of(tableId).pack();
+    }
+
+    /** Holds while this is the table's version. */
+    public Condition isCurrent(long tableId) {
+        return version == 0
+                ? new Condition.Absent(key(tableId))
+                : new Condition.StartsWith(key(tableId), identity().pack());
+    }
+
+    public boolean isSameVersion(Head other) {
+        return version == other.version && stamp == other.stamp;
+    }
+
+    /** Whether someone who holds an earlier version needs only the new entries, and to drop the oldest. */
+    public boolean extendsVersion(long earlier) {
+        return earlier > 0 && earlier >= gappedAt && earlier <= version;
+    }
+
+    byte[] row() {
+        Packer out = identity()
+                .number(definedAt)
+                .number(gappedAt)
+                .number(lastSequenceNumber)
+                .number(nextRowId)
+                .number(snapshotsAdded)
+                .number(updatedAtMillis)
+                .number(loggedAtMillis)
+                .flag(file != null);
+        if (file != null) {
+            out.text(file);
+        }
+        out.number(filedAtMillis);
+        Arrays.stream(firstOrdinals).forEach(out::number);
+        return out.pack();
+    }
+
+    private Packer identity() {
+        return new Packer().tag(FORMAT).number(version).number(stamp);
+    }
+}

@@ -1,0 +1,70 @@
+package io.waybill.tables.state;
+
+import com.google.common.base.Strings;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Warehouse;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Names metadata files so that a receipt is enough to find one again. */
+public final class MetadataFiles {
+    private static final int MAX_PAST_DIRECTORIES = 16;
+
+    private MetadataFiles() {}
+
+    static String location(Definition definition, long tableId, long version, long stamp) {
+        return location(definition.metadataDirectory(), definition.compressesFiles(), tableId, version, stamp);
+    }
+
+    /** Where the file of a receipt's version is, if it has one, most likely place first. */
+    public static List<String> candidates(Rows rows, Definition current, Receipt receipt) {
+        byte[] past = rows.get(RowKind.PAST_DIRECTORIES.of(receipt.tableId()).pack());
+        return Stream.concat(Stream.of(current.metadataDirectory()), read(past).stream())
+                .flatMap(directory -> Stream.of(current.compressesFiles(), !current.compressesFiles())
+                        .map(gzip -> location(directory, gzip, receipt.tableId(), receipt.version(), receipt.stamp())))
+                .toList();
+    }
+
+    /** Whether the catalog wrote this file for this table, and not whoever registered it. */
+    public static boolean isCatalogs(String location, long tableId) {
+        return location.contains("-" + new UUID(tableId, 0).toString().substring(0, 19));
+    }
+
+    /** The JSON in a metadata file, compressed or not. */
+    public static byte[] text(String location, byte[] file) {
+        if (file.length < 2 || file[0] != 0x1F || file[1] != (byte) 0x8B) {
+            return file;
+        }
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(file))) {
+            return Warehouse.readBounded(in, location);
+        } catch (IOException e) {
+            throw Refusal.badRequest("File " + location + " is not valid gzip: " + e.getMessage());
+        }
+    }
+
+    static void rememberDirectory(Overlay rows, long tableId, String directory) {
+        byte[] key = RowKind.PAST_DIRECTORIES.of(tableId).pack();
+        Packer out = new Packer().text(directory);
+        read(rows.get(key)).stream().limit(MAX_PAST_DIRECTORIES - 1).forEach(out::text);
+        rows.put(key, out.pack());
+    }
+
+    private static List<String> read(byte @Nullable [] row) {
+        return row == null ? List.of() : new Unpacker(row).untilEnd(Unpacker::text);
+    }
+
+    private static String location(String directory, boolean gzip, long tableId, long version, long stamp) {
+        return directory + "/" + Strings.padStart(Long.toString(version), 5, '0') + "-" + new UUID(tableId, stamp)
+                + (gzip ? ".gz" : "") + ".metadata.json";
+    }
+}

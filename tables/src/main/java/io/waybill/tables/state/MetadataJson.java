@@ -1,0 +1,104 @@
+package io.waybill.tables.state;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.waybill.tables.gzip.Segment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotRefParser;
+
+/** Renders a table as Iceberg's JSON by joining pieces, so that the work is a copy however long the history. */
+public final class MetadataJson {
+    private static final Segment OPEN = Segment.plain("{");
+    private static final Segment COMMA = Segment.plain(",");
+    private static final Segment END_LIST = Segment.plain("]");
+    private static final Segment CLOSE = Segment.plain("}");
+    private static final List<Segment> LIST_STARTS = Stream.of(ListKind.values())
+            .map(kind -> Segment.plain(",\"" + kind.field() + "\":["))
+            .toList();
+
+    private MetadataJson() {}
+
+    public static List<Segment> whole(TableState table) {
+        return render(table, true, table::list);
+    }
+
+    /** With only the snapshots that refs point to. */
+    public static List<Segment> refsOnly(TableState table) {
+        Set<Long> ids =
+                table.refs().values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
+        return render(
+                table,
+                true,
+                kind -> kind == ListKind.SNAPSHOTS ? table.list(kind).about(ids) : table.list(kind));
+    }
+
+    /** What was added after a version that this one {@linkplain Head#extendsVersion extends}. */
+    public static List<Segment> since(TableState table, long version) {
+        long first = Entry.firstOrdinalOf(version + 1);
+        return render(
+                table,
+                table.head().definedAt() > version,
+                kind -> table.list(kind).from(first));
+    }
+
+    /** The content of the version's metadata file. */
+    public static byte[] file(TableState table) {
+        return table.definition().compressesFiles() ? Segment.gzip(whole(table)) : Segment.join(whole(table));
+    }
+
+    /** An object with some fields of its own, ending in a comma if there are any, and then the metadata. */
+    public static byte[] gzipInside(String fields, List<Segment> metadata) {
+        List<Segment> all = new ArrayList<>(metadata.size() + 2);
+        all.add(Segment.plain("{" + fields + "\"metadata\":"));
+        all.addAll(metadata);
+        all.add(CLOSE);
+        return Segment.gzip(all);
+    }
+
+    public static String quote(String text) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    private static List<Segment> render(
+            TableState table, boolean withDefinition, Function<ListKind, HistoryList> lists) {
+        List<Segment> out = new ArrayList<>();
+        out.add(OPEN);
+        if (withDefinition) {
+            out.add(table.definition().fields());
+            out.add(COMMA);
+        }
+        out.add(Segment.plain(changingFields(table)));
+        for (ListKind kind : ListKind.values()) {
+            out.add(LIST_STARTS.get(kind.ordinal()));
+            lists.apply(kind).renderTo(out);
+            out.add(END_LIST);
+        }
+        out.add(CLOSE);
+        return out;
+    }
+
+    private static String changingFields(TableState table) {
+        Head head = table.head();
+        int formatVersion = table.definition().formatVersion();
+        StringBuilder out =
+                new StringBuilder(256).append("\"last-updated-ms\":").append(head.updatedAtMillis());
+        if (formatVersion >= 2) {
+            out.append(",\"last-sequence-number\":").append(head.lastSequenceNumber());
+        }
+        if (formatVersion >= 3) {
+            out.append(",\"next-row-id\":").append(head.nextRowId());
+        }
+        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
+        String none = formatVersion >= 3 ? "null" : "-1";
+        out.append(",\"current-snapshot-id\":").append(main == null ? none : String.valueOf(main.snapshotId()));
+        StringJoiner refs = new StringJoiner(",", ",\"refs\":{", "}");
+        table.refs().forEach((name, ref) -> refs.add(quote(name) + ":" + SnapshotRefParser.toJson(ref)));
+        return out.append(refs).toString();
+    }
+}

@@ -1,0 +1,70 @@
+package io.waybill.tables.state;
+
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Rows;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The edits of one commit, seen on top of those of the undecided commits before it and of the ledger's rows. */
+public final class Overlay {
+    private final Rows committed;
+    private final List<Edits> undecided;
+    private final Edits own = new Edits();
+
+    /** One commit's edits, the last for each key. */
+    public static final class Edits {
+        private final Map<Key, Edit> byKey = new LinkedHashMap<>();
+
+        public Collection<Edit> all() {
+            return byKey.values();
+        }
+    }
+
+    private record Key(boolean isNote, ByteBuffer bytes) {}
+
+    /** @param undecided oldest first */
+    public Overlay(Rows committed, List<Edits> undecided) {
+        this.committed = committed;
+        this.undecided = undecided;
+    }
+
+    public Edits edits() {
+        return own;
+    }
+
+    public byte @Nullable [] get(byte[] key) {
+        return switch (find(new Key(false, ByteBuffer.wrap(key)))) {
+            case null -> committed.get(key);
+            case Edit.Put put -> put.value();
+            default -> null;
+        };
+    }
+
+    public byte @Nullable [] note(byte[] key) {
+        return find(new Key(true, ByteBuffer.wrap(key))) instanceof Edit.Note note ? note.value() : committed.note(key);
+    }
+
+    public void put(byte[] key, byte[] value) {
+        own.byKey.put(new Key(false, ByteBuffer.wrap(key)), new Edit.Put(key, value));
+    }
+
+    public void delete(byte[] key) {
+        own.byKey.put(new Key(false, ByteBuffer.wrap(key)), new Edit.Delete(key));
+    }
+
+    public void putNote(byte[] key, byte[] value) {
+        own.byKey.put(new Key(true, ByteBuffer.wrap(key)), new Edit.Note(key, value));
+    }
+
+    private @Nullable Edit find(Key key) {
+        Edit edit = own.byKey.get(key);
+        for (int i = undecided.size() - 1; edit == null && i >= 0; i--) {
+            edit = undecided.get(i).byKey.get(key);
+        }
+        return edit;
+    }
+}

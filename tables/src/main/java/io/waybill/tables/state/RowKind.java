@@ -1,0 +1,60 @@
+package io.waybill.tables.state;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import java.nio.ByteBuffer;
+import java.util.function.BiConsumer;
+
+/** The rows and notes that make up a table. A key is {@code t}, the table's id, the kind's tag, and a name within the kind. */
+public enum RowKind {
+    HEAD('h'),
+    DEFINITION('d'),
+    SCHEMA('c'),
+    /** Where earlier metadata files are, for replays. */
+    PAST_DIRECTORIES('o'),
+    REF('r'),
+    SNAPSHOT('s'),
+    SNAPSHOT_LOG('l'),
+    METADATA_LOG('m'),
+    STATISTICS('t'),
+    PARTITION_STATISTICS('p'),
+    /** By snapshot id: a row while the snapshot is kept, then a note. */
+    LANDED('i'),
+    /** By writer name: its last sequence number. Earlier ones are notes. */
+    WRITER('w'),
+    /** By stream: its last commit. */
+    STREAM('k'),
+    /** Notes, by the hash of a file's path: which snapshots added and removed it. */
+    FILE('f'),
+    /** By snapshot id: the catalog's manifests that this snapshot was the first to do without. */
+    RETIRED('x');
+
+    private final char tag;
+
+    RowKind(char tag) {
+        this.tag = tag;
+    }
+
+    /** The start of all of a table's keys. */
+    public static Packer table(long tableId) {
+        return new Packer().tag('t').number(tableId);
+    }
+
+    public Packer of(long tableId) {
+        return table(tableId).tag(tag);
+    }
+
+    /** Visits this kind's rows in order, giving each one's name. */
+    public void forEach(Rows rows, long tableId, BiConsumer<Unpacker, byte[]> visitor) {
+        scan(rows, tableId, new byte[0], visitor);
+    }
+
+    void scan(Rows rows, long tableId, byte[] from, BiConsumer<Unpacker, byte[]> visitor) {
+        int start = of(tableId).pack().length;
+        rows.scan(of(tableId).raw(from).pack(), of(tableId).packEnd(), (key, value) -> {
+            visitor.accept(new Unpacker(ByteBuffer.wrap(key, start, key.length - start)), value);
+            return true;
+        });
+    }
+}

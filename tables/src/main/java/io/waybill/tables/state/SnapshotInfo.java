@@ -1,0 +1,97 @@
+package io.waybill.tables.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Longs;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot's entry in table metadata. Iceberg's own class cannot be built from outside its package.
+ *
+ * @param summary with the operation in it
+ */
+public record SnapshotInfo(
+        long id,
+        @Nullable Long parentId,
+        long sequenceNumber,
+        long timestampMillis,
+        Map<String, String> summary,
+        String manifestList,
+        @Nullable Integer schemaId,
+        @Nullable Long firstRowId,
+        @Nullable Long addedRows,
+        @Nullable String keyId) {
+
+    public static final String OPERATION = "operation";
+
+    public static SnapshotInfo of(Snapshot snapshot) {
+        if (snapshot.manifestListLocation() == null || snapshot.snapshotId() == Receipt.NO_SNAPSHOT) {
+            throw Refusal.badRequest(
+                    "Snapshot " + snapshot.snapshotId() + " needs a manifest-list and an id other than -1");
+        }
+        Map<String, String> summary = new LinkedHashMap<>();
+        if (snapshot.operation() != null) {
+            summary.put(OPERATION, snapshot.operation());
+            summary.putAll(snapshot.summary());
+        }
+        return new SnapshotInfo(
+                snapshot.snapshotId(),
+                idOrNull(snapshot.parentId()),
+                snapshot.sequenceNumber(),
+                snapshot.timestampMillis(),
+                summary,
+                snapshot.manifestListLocation(),
+                snapshot.schemaId(),
+                snapshot.firstRowId(),
+                snapshot.addedRows(),
+                snapshot.keyId());
+    }
+
+    public static SnapshotInfo of(Entry entry) {
+        return of(SnapshotParser.fromJson(new String(entry.json(), UTF_8)));
+    }
+
+    /** Some clients write -1 for "no snapshot". */
+    public static @Nullable Long idOrNull(@Nullable Long id) {
+        return id == null || id == Receipt.NO_SNAPSHOT ? null : id;
+    }
+
+    public boolean is(String operation) {
+        return operation.equals(summary.get(OPERATION));
+    }
+
+    /** A number in the summary, or null. */
+    public @Nullable Long count(String name) {
+        String value = summary.get(name);
+        return value == null ? null : Longs.tryParse(value);
+    }
+
+    byte[] json() {
+        return JsonUtil.generate(
+                        out -> {
+                            out.writeStartObject();
+                            JsonUtil.writeLongFieldIf(sequenceNumber > 0, "sequence-number", sequenceNumber, out);
+                            out.writeNumberField("snapshot-id", id);
+                            JsonUtil.writeLongFieldIfPresent("parent-snapshot-id", parentId, out);
+                            out.writeNumberField("timestamp-ms", timestampMillis);
+                            if (!summary.isEmpty()) {
+                                JsonUtil.writeStringMap("summary", summary, out);
+                            }
+                            out.writeStringField("manifest-list", manifestList);
+                            JsonUtil.writeIntegerFieldIf(schemaId != null, "schema-id", schemaId, out);
+                            JsonUtil.writeLongFieldIfPresent("first-row-id", firstRowId, out);
+                            JsonUtil.writeLongFieldIfPresent("added-rows", addedRows, out);
+                            JsonUtil.writeStringFieldIfPresent("key-id", keyId, out);
+                            out.writeEndObject();
+                        },
+                        false)
+                .getBytes(UTF_8);
+    }
+}
