@@ -20,6 +20,7 @@ public enum Operation {
     COMMIT_TRANSACTION(true),
     RENAME_TABLE(true),
     DROP_TABLE(true),
+    UNDROP_TABLE(true),
     LOOK_UP_KEY(false),
     /** Between nodes only: takes, ends or books a turn at a table's owner. */
     TURN(false);

@@ -17,7 +17,11 @@ import org.apache.iceberg.util.JsonUtil;
  */
 public record Reply(int status, Map<String, String> headers, byte[] body, boolean gzipped) {
     public static Reply json(JsonNode body) {
-        return new Reply(200, Map.of(), body.toString().getBytes(UTF_8), false);
+        return json(200, body);
+    }
+
+    static Reply json(int status, JsonNode body) {
+        return new Reply(status, Map.of(), body.toString().getBytes(UTF_8), false);
     }
 
     public static Reply noContent() {
@@ -26,12 +30,16 @@ public record Reply(int status, Map<String, String> headers, byte[] body, boolea
 
     /** A failure in Iceberg's error format. */
     public static Reply error(Problem problem, String message) {
+        return json(problem.status(), errorBody(problem, message));
+    }
+
+    static ObjectNode errorBody(Problem problem, String message) {
         ObjectNode body = JsonUtil.mapper().createObjectNode();
         body.putObject("error")
                 .put("message", message)
                 .put("type", problem.type())
                 .put("code", problem.status());
-        return new Reply(problem.status(), Map.of(), body.toString().getBytes(UTF_8), false);
+        return body;
     }
 
     public Reply with(String header, Object value) {

@@ -22,4 +22,9 @@ public record Request(
     public TableIdentifier table() {
         return TableIdentifier.of(namespace, name);
     }
+
+    /** Whether a parameter is true, in any letter case. */
+    public boolean flag(String parameter) {
+        return Boolean.parseBoolean(parameters.get(parameter));
+    }
 }

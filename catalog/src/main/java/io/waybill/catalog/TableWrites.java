@@ -132,7 +132,7 @@ final class TableWrites {
                     List.of(new TableChange(name, Naming.CREATE, new Import(metadata, warehouse))),
                     false);
         }
-        warehouse.requireInside(metadata.location());
+        warehouse.requireDirectory(metadata.location());
         return decider.transact(ticket, transaction -> {
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
