@@ -14,8 +14,6 @@ import com.alipay.sofa.jraft.option.BootstrapOptions;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
-import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
 import com.google.common.hash.Hashing;
 import com.google.common.io.ByteSource;
 import com.google.common.io.MoreFiles;
@@ -26,34 +24,8 @@ import java.nio.file.Path;
 
 /** The store's checkpoints, as the snapshots behind which JRaft drops the log and from which a node catches up. */
 final class Checkpoints {
-    private static final String FOLDER = "store";
+    static final String FOLDER = "store";
     private static final int TAIL_BYTES = 16 << 10;
-
-    /** Makes a copy from the leader incremental and resumable. */
-    static final class Storage extends LocalSnapshotStorage {
-        private final NodeOptions options;
-
-        Storage(NodeOptions options) {
-            super(options.getSnapshotUri(), null, options.getRaftOptions());
-            this.options = options;
-        }
-
-        @Override
-        public SnapshotWriter create(boolean fromEmpty) {
-            if (fromEmpty) {
-                return super.create(true);
-            }
-            Path draft = Path.of(options.getSnapshotUri(), "temp");
-            draft.resolve(FOLDER).toFile().mkdirs(); // JRaft links known files into it, but does not create it
-            LocalSnapshotWriter writer = new LocalSnapshotWriter(draft.toString(), this, options.getRaftOptions()) {
-                @Override
-                public void close() throws IOException {
-                    close(/* keepDataOnError= */ true);
-                }
-            };
-            return writer.init(null) ? writer : super.create(true);
-        }
-    }
 
     private final Store store;
 
@@ -61,12 +33,16 @@ final class Checkpoints {
         this.store = store;
     }
 
+    static String nameOf(Path file) {
+        return FOLDER + "/" + file.getFileName();
+    }
+
     void save(SnapshotWriter writer) {
         Path folder = Path.of(writer.getPath(), FOLDER);
         store.checkpoint(folder);
         try {
             for (Path file : MoreFiles.listFiles(folder)) {
-                writer.addFile(FOLDER + "/" + file.getFileName(), identify(file));
+                writer.addFile(nameOf(file), identify(file));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

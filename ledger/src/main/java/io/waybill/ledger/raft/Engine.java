@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.NodeManager;
@@ -121,7 +122,7 @@ final class Engine implements AutoCloseable {
 
     /** A log that holds an entry of the same index and term holds the same entries before it. */
     void applyKnownCommit() {
-        LogId known = knownCommit.get();
+        LogId known = requireNonNull(knownCommit.get());
         if (known.getIndex() > commitIndex() && log().getTerm(known.getIndex()) == known.getTerm()) {
             ((BallotBox) read(BALLOT_BOX)).setLastCommittedIndex(known.getIndex());
         }
@@ -180,7 +181,7 @@ final class Engine implements AutoCloseable {
         CountDownLatch stopped = new CountDownLatch(1);
         node.shutdown(_ -> stopped.countDown());
         // After a failed start, JRaft may never report that it has stopped.
-        Uninterruptibles.awaitUninterruptibly(stopped, started ? 10 : 1, SECONDS);
+        var _ = Uninterruptibles.awaitUninterruptibly(stopped, started ? 10 : 1, SECONDS);
     }
 
     private LogManager log() {

@@ -68,13 +68,13 @@ final class EngineSettings extends DefaultJRaftServiceFactory {
 
     @Override
     public SnapshotStorage createSnapshotStorage(NodeOptions options) {
-        return new Checkpoints.Storage(options);
+        return new CheckpointStorage(options);
     }
 
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
         return new RocksDBLogStorage(uri, options) {
-            /** JRaft's own reset leaves a placeholder entry of term 0, on which it fails if it restarts then. */
+            // JRaft's own reset leaves a placeholder entry of term 0, on which it fails if it restarts then.
             @Override
             public boolean reset(long nextIndex) {
                 return truncateSuffix(nextIndex - 1) && truncatePrefix(nextIndex);

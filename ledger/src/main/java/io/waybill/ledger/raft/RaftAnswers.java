@@ -77,7 +77,7 @@ final class RaftAnswers {
     }
 
     private static CompletableFuture<byte[]> runAside(Work work) {
-        return CompletableFuture.supplyAsync(() -> run(work), Engine.THREADS).thenCompose(reply -> reply);
+        return CompletableFuture.completedFuture(work).thenComposeAsync(RaftAnswers::run, Engine.THREADS);
     }
 
     /** JRaft either returns its response or sends it later. */
