@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** A running blob service. It accepts any bucket and any credentials. */
 public final class BlobService implements AutoCloseable {
     static final String LOOPBACK = "127.0.0.1";
-    static final int DEFAULT_EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    static final int DEFAULT_EVENT_LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
     private static final Logger LOG = LoggerFactory.getLogger(BlobService.class);
     private static final int SEGMENT_BYTES = 64 << 20;

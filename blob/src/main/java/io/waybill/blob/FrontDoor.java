@@ -1,11 +1,10 @@
 package io.waybill.blob;
 
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.AtomicLongMap;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
@@ -14,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +21,13 @@ import org.slf4j.LoggerFactory;
 /** Receives each request, puts it through the current {@link Conditions}, and sends the reply. */
 final class FrontDoor implements Handler<HttpServerRequest> {
     private static final Logger LOG = LoggerFactory.getLogger(FrontDoor.class);
-    private static final int MAX_BODY_BYTES = 128 << 20;
 
     private final Vertx vertx;
     private final S3Api api;
+    /** A quarter of the heap, since a body is briefly there twice. */
+    private final Semaphore bodyBudget =
+            new Semaphore(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 4));
+
     private final AtomicLongMap<String> requests = AtomicLongMap.create();
     private volatile Conditions conditions = Conditions.HEALTHY;
 
@@ -43,47 +46,38 @@ final class FrontDoor implements Handler<HttpServerRequest> {
 
     @Override
     public void handle(HttpServerRequest http) {
-        Buffer body = Buffer.buffer();
-        http.exceptionHandler(e -> LOG.debug("A client left in mid-request", e));
-        http.endHandler(_ -> received(http, body.getBytes()));
-        http.handler(piece -> {
-            if (body.appendBuffer(piece).length() > MAX_BODY_BYTES) {
-                refuseAsTooLarge(http);
-            }
-        });
         String length = http.getHeader("content-length");
-        if (length != null && Long.parseLong(length) > MAX_BODY_BYTES) {
-            refuseAsTooLarge(http);
-        } else if (http.headers().contains("expect", "100-continue", true)) {
-            http.response().writeContinue();
-        }
-    }
-
-    private static void refuseAsTooLarge(HttpServerRequest http) {
-        http.handler(null).endHandler(null);
-        send(http, S3Error.tooLarge(MAX_BODY_BYTES).toReply());
-    }
-
-    private void received(HttpServerRequest http, byte[] body) {
         if (http.headers().contains("origin")) {
             send(http, new S3Error(403, "AccessDenied", "This service does not obey web pages").toReply());
+        } else if (length != null && Long.parseLong(length) > Intake.MAX_BODY_BYTES) {
+            send(http, S3Error.tooLarge(Intake.MAX_BODY_BYTES).toReply());
         } else if (http.path().equals("/_control")) {
             send(http, control(http));
         } else {
-            requests.incrementAndGet(http.method().name());
+            receive(http);
+        }
+    }
+
+    private void receive(HttpServerRequest http) {
+        requests.incrementAndGet(http.method().name());
+        if (http.headers().contains("expect", "100-continue", true)) {
+            http.response().writeContinue();
+        }
+        Intake body = new Intake(bodyBudget);
+        http.handler(body::add).exceptionHandler(_ -> body.release()).endHandler(_ -> {
             long delayMs = conditions.drawDelayMs(ThreadLocalRandom.current());
             if (delayMs == 0) {
                 answer(http, body);
             } else {
                 vertx.setTimer(delayMs, _ -> answer(http, body));
             }
-        }
+        });
     }
 
-    private void answer(HttpServerRequest http, byte[] body) {
-        Context loop = vertx.getOrCreateContext();
+    private void answer(HttpServerRequest http, Intake body) {
         CompletionStage<Reply> served = serve(http, body).exceptionally(FrontDoor::explain);
-        Future.fromCompletionStage(served, loop).onSuccess(reply -> {
+        Future.fromCompletionStage(served, vertx.getOrCreateContext()).onSuccess(reply -> {
+            body.release();
             if (happens(conditions.lostReplyRate())) {
                 http.connection().close();
             } else {
@@ -92,12 +86,12 @@ final class FrontDoor implements Handler<HttpServerRequest> {
         });
     }
 
-    private CompletionStage<Reply> serve(HttpServerRequest http, byte[] body) {
+    private CompletionStage<Reply> serve(HttpServerRequest http, Intake body) {
         try {
             if (happens(conditions.failureRate())) {
-                throw new S3Error(503, "SlowDown", "This failure was asked for at /_control");
+                throw S3Error.slowDown("This failure was asked for at /_control");
             }
-            return api.serve(S3Request.of(http, body));
+            return api.serve(S3Request.of(http, body.take()));
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -132,7 +126,8 @@ final class FrontDoor implements Handler<HttpServerRequest> {
             case S3Error error -> error.toReply();
             case IllegalArgumentException e ->
                 S3Error.invalid(String.valueOf(e.getMessage())).toReply();
-            case RejectedExecutionException e -> new S3Error(503, "SlowDown", String.valueOf(e.getMessage())).toReply();
+            case RejectedExecutionException e ->
+                S3Error.slowDown(String.valueOf(e.getMessage())).toReply();
             default -> {
                 LOG.warn("A request failed", failure);
                 yield new S3Error(500, "InternalError", failure.toString()).toReply();

@@ -21,6 +21,10 @@ final class S3Error extends RuntimeException {
         return new S3Error(400, "EntityTooLarge", "The limit is %d bytes".formatted(limit));
     }
 
+    static S3Error slowDown(String message) {
+        return new S3Error(503, "SlowDown", message);
+    }
+
     static S3Error notImplemented(String what) {
         return new S3Error(501, "NotImplemented", "This service does not support " + what);
     }

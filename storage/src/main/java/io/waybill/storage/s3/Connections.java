@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 
 /** Blocking HTTP over a few shared event loops. Each loop has a pool of its own, so a request changes thread only twice. */
 final class Connections implements AutoCloseable {
-    private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final Vertx VERTX = Vertx.vertx(new VertxOptions()
             .setEventLoopPoolSize(LOOP_COUNT)
             .setUseDaemonThread(true)

@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import org.junit.jupiter.api.AfterEach;
@@ -18,9 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Kills the real process under load. Whatever it acknowledged must hold afterwards. */
+/** The real process, with a small heap, under load. */
 @Timeout(300)
-class CrashTest {
+class BlobProcessTest {
     private static final int WRITERS = 16;
 
     private final Map<String, Boolean> acknowledgedAsPresent = new ConcurrentHashMap<>();
@@ -33,7 +38,7 @@ class CrashTest {
     }
 
     @Test
-    void keepsEveryAcknowledgedWriteAndDeletion(@TempDir Path directory) throws Exception {
+    void keepsEveryAcknowledgedWriteAndDeletionWhenKilled(@TempDir Path directory) throws Exception {
         for (int crash = 0; crash < 3; crash++) {
             Http http = start(directory);
             CountDownLatch writes = new CountDownLatch(1000);
@@ -50,6 +55,34 @@ class CrashTest {
         assertThat(acknowledgedAsPresent.keySet().stream()
                         .gather(Gatherers.mapConcurrent(WRITERS, path -> holds(http, path) ? "" : path)))
                 .containsOnly("");
+    }
+
+    @Test
+    void shedsUploadsThatDoNotFitAndForgetsAbandonedOnes(@TempDir Path directory) throws Exception {
+        Http http = start(directory);
+        String large = "x".repeat(16 << 20);
+        for (int i = 0; i < 8; i++) {
+            try (Socket abandoned =
+                    new Socket(http.service().getHost(), http.service().getPort())) {
+                abandoned
+                        .getOutputStream()
+                        .write(("PUT /b/k HTTP/1.1\r\nHost: h\r\nContent-Length: 99999999\r\n\r\n" + large)
+                                .getBytes(UTF_8));
+            }
+        }
+        Callable<Void> upload = () -> {
+            int status;
+            while ((status = http.send("PUT", "/b/large", large).statusCode()) == 503) {
+                Thread.sleep(ThreadLocalRandom.current().nextInt(1000));
+            }
+            assertThat(status).isEqualTo(200);
+            return null;
+        };
+        try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<Void> done : writers.invokeAll(Collections.nCopies(12, upload))) {
+                done.get();
+            }
+        }
     }
 
     private Void writeUntilKilled(Http http, CountDownLatch writes) throws IOException, InterruptedException {
@@ -81,6 +114,8 @@ class CrashTest {
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         // RocksDB unpacks its library there, and a killed JVM does not clean up.
                         "-Djava.io.tmpdir=" + directory,
+                        "-Xmx128m",
+                        "-XX:+ExitOnOutOfMemoryError",
                         "-cp",
                         System.getProperty("java.class.path"),
                         BlobMain.class.getName(),
