@@ -1,18 +1,170 @@
 package io.waybill.server;
 
-/** One running member of a cluster. */
+import static java.util.stream.Collectors.toMap;
+
+import com.google.common.net.HostAndPort;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.vertx.core.Vertx;
+import io.vertx.core.VertxOptions;
+import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.waybill.catalog.Catalog;
+import io.waybill.catalog.Platform;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.RaftConfig;
+import io.waybill.ledger.raft.RaftLedger;
+import io.waybill.server.api.ClusterApi;
+import io.waybill.server.api.IcebergApi;
+import io.waybill.server.http.Listener;
+import io.waybill.server.http.Route;
+import io.waybill.server.routing.Links;
+import io.waybill.server.routing.Liveness;
+import io.waybill.server.routing.Router;
+import io.waybill.server.security.OpenGate;
+import io.waybill.storage.Storage;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.io.FileIO;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running member of a cluster: a ledger, the catalog on top of it, and HTTP in front. */
 public final class Node implements AutoCloseable {
-    private Node() {}
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration TIME_TO_FINISH = Duration.ofSeconds(15);
+    private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
+
+    private final NodeConfig config;
+    private final Duration stopDelay;
+    private final FileIO storage;
+    private final RaftLedger raft;
+    private final Vertx vertx;
+    private final Liveness liveness;
+    private final Router router;
+    private final Catalog catalog;
+    private final Listener listener;
+
+    private Node(NodeConfig config, Seams seams) {
+        this.config = config;
+        stopDelay = config.duration(Option.STOP_DELAY);
+        Listener.Limits limits = config.limits();
+        storage = seams.storage().apply(openStorage(config));
+        raft = RaftLedger.open(seams.raft()
+                .apply(raftConfig(config, storage)
+                        .clock(seams.clock().withZone(ZoneOffset.UTC))
+                        .mayReach(seams.mayReach())));
+        Ledger ledger = seams.ledger().apply(raft);
+        vertx = Vertx.vertx(new VertxOptions()
+                .setEventLoopPoolSize(limits.threads())
+                .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
+        Links links = new Links(vertx, new HttpClientOptions(), limits.threads());
+        liveness = new Liveness(config.id(), this::addresses, raft::sync, links, seams.mayReach());
+        router = new Router(liveness, Catalog::routeOf, this::serve);
+        catalog = new Catalog(
+                ledger,
+                storage,
+                config.catalog(),
+                Platform.system(),
+                request -> router.route(request).join());
+
+        List<Route> routes = new ArrayList<>();
+        routes.addAll(new IcebergApi(router::route, new SpareKeys(ledger, seams.clock()), config.client()).routes());
+        routes.addAll(new ClusterApi(config.id(), raft, liveness, this::uriOf, config.backupDirectory()).routes());
+        routes.addAll(router.routes());
+        listener = new Listener(routes, new OpenGate(config.hostNames()), limits);
+    }
 
     /** Returns once the node listens. {@code /readyz} says when it can serve. */
     public static Node start(NodeConfig config, Seams seams) {
-        if (!config.id().isEmpty()) {
-            throw new UnsupportedOperationException("The replicated ledger is not wired in yet");
-        }
-        return new Node();
+        Node node = new Node(config, seams);
+        node.listen();
+        return node;
     }
 
-    /** Stops gracefully: turns unready, finishes its requests and hands over leadership. */
+    /** Makes a backup the start of a new cluster, on one founder that has not run yet. */
+    public static void restore(NodeConfig config, Path backup) {
+        try (FileIO storage = openStorage(config)) {
+            RaftLedger.restore(backup, raftConfig(config, storage));
+        }
+    }
+
+    /** Turns unready, gives its tables to the other nodes, finishes its requests and hands over leadership. */
     @Override
-    public void close() {}
+    public void close() {
+        LOG.info("Node {} is stopping", config.id());
+        liveness.leave();
+        listener.drain();
+        Uninterruptibles.sleepUninterruptibly(stopDelay);
+        listener.stop(TIME_TO_FINISH);
+        release();
+    }
+
+    private void listen() {
+        int port = config.self().httpPort();
+        try {
+            listener.listen(
+                    vertx, new HttpServerOptions().setHost(config.bind()).setPort(port));
+        } catch (Exception e) {
+            release();
+            throw new ConfigException("Cannot listen on %s:%d: %s".formatted(config.bind(), port, e.getMessage()));
+        }
+        liveness.start(vertx);
+        sweepLater();
+        LOG.info("Node {} listens on {}", config.id(), uriOf(config.self()));
+    }
+
+    private void sweepLater() {
+        vertx.setTimer(
+                SWEEP_PAUSE.toMillis(),
+                _ -> Thread.startVirtualThread(() -> {
+                    if (liveness.isServing()) {
+                        catalog.sweep(liveness::owns);
+                    }
+                    sweepLater();
+                }));
+    }
+
+    private void release() {
+        vertx.close().await();
+        raft.close();
+        storage.close();
+    }
+
+    private Reply serve(Request request) {
+        return catalog.handle(request);
+    }
+
+    private Map<String, URI> addresses() {
+        return raft.status().roster().all().stream().collect(toMap(Member::id, this::uriOf));
+    }
+
+    private URI uriOf(Member member) {
+        return URI.create("http://" + HostAndPort.fromParts(member.host(), member.httpPort()));
+    }
+
+    private static FileIO openStorage(NodeConfig config) {
+        return Storage.open(config.catalog().warehouses().getFirst(), config.storage());
+    }
+
+    private static RaftConfig raftConfig(NodeConfig config, FileIO storage) {
+        BlobMarks marks = new BlobMarks(storage, config.catalog().warehouses().getFirst());
+        return new RaftConfig(config.self(), config.founders(), config.dataDirectory(), marks)
+                .electionTimeout(config.duration(Option.ELECTION_TIMEOUT))
+                .onHalt(Node::halt);
+    }
+
+    /** Skips the graceful stop, which would wait for a ledger that no longer moves. */
+    private static void halt(String reason) {
+        LOG.error("The node halts: {}", reason);
+        Runtime.getRuntime().halt(1);
+    }
 }

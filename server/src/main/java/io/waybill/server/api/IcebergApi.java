@@ -17,6 +17,7 @@ import static io.waybill.catalog.Operation.NAMESPACE_EXISTS;
 import static io.waybill.catalog.Operation.REGISTER_TABLE;
 import static io.waybill.catalog.Operation.RENAME_TABLE;
 import static io.waybill.catalog.Operation.TABLE_EXISTS;
+import static io.waybill.catalog.Operation.UNDROP_TABLE;
 import static io.waybill.catalog.Operation.UNREGISTER_TABLE;
 import static io.waybill.catalog.Operation.UPDATE_NAMESPACE;
 
@@ -40,7 +41,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.util.JsonUtil;
@@ -52,7 +52,7 @@ public final class IcebergApi {
     private static final String TABLE = NAMESPACE + "/tables/{table}";
     private static final int MAX_CLIENT_LENGTH = 200;
 
-    private final Function<Request, CompletableFuture<Reply>> catalog;
+    private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
     private final Map<String, String> clientProperties;
     private final List<Route> endpoints = List.of(
@@ -72,6 +72,7 @@ public final class IcebergApi {
             route("POST " + TABLE + "/append", APPEND),
             route("GET " + TABLE + "/changes", LOAD_CHANGES),
             route("POST " + TABLE + "/unregister", UNREGISTER_TABLE),
+            route("POST " + TABLE + "/undrop", UNDROP_TABLE),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
             route("POST /v1/tables/rename", RENAME_TABLE),
             route("POST /v1/transactions/commit", COMMIT_TRANSACTION),
@@ -79,9 +80,7 @@ public final class IcebergApi {
 
     /** @param spareKeys mints a key from the ledger's time */
     public IcebergApi(
-            Function<Request, CompletableFuture<Reply>> catalog,
-            Supplier<CompletableFuture<UUID>> spareKeys,
-            Map<String, String> clientProperties) {
+            Service catalog, Supplier<CompletableFuture<UUID>> spareKeys, Map<String, String> clientProperties) {
         this.catalog = catalog;
         this.spareKeys = spareKeys;
         this.clientProperties = clientProperties;
@@ -113,7 +112,7 @@ public final class IcebergApi {
         return Route.async(
                 endpoint,
                 access,
-                call -> spareKeys.get().thenCompose(key -> catalog.apply(request(operation, call, key))));
+                call -> spareKeys.get().thenCompose(key -> catalog.handle(request(operation, call, key))));
     }
 
     private Request request(Operation operation, Call call, UUID spareKey) {

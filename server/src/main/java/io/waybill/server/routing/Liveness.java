@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
 import io.vertx.core.Vertx;
+import io.waybill.protocol.Ownership;
 import io.waybill.server.routing.Pulse.State;
 import java.net.URI;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +59,11 @@ public final class Liveness {
 
     public Set<String> live() {
         return live;
+    }
+
+    public boolean owns(TableIdentifier table) {
+        Set<String> nodes = live;
+        return !nodes.isEmpty() && Ownership.ownerOf(table, nodes).equals(self);
     }
 
     public boolean isServing() {

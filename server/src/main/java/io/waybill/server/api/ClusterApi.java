@@ -1,0 +1,121 @@
+package io.waybill.server.api;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.Reply;
+import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.RaftLedger;
+import io.waybill.ledger.raft.RaftStatus;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Route;
+import io.waybill.server.http.Route.Access;
+import io.waybill.server.routing.Liveness;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.iceberg.util.JsonUtil;
+
+/** Probes, the list of nodes, and what an operator does to the cluster. */
+public final class ClusterApi {
+    private final String self;
+    private final RaftLedger ledger;
+    private final Liveness liveness;
+    private final Function<Member, URI> uriOf;
+    private final Path backups;
+
+    public ClusterApi(String self, RaftLedger ledger, Liveness liveness, Function<Member, URI> uriOf, Path backups) {
+        this.self = self;
+        this.ledger = ledger;
+        this.liveness = liveness;
+        this.uriOf = uriOf;
+        this.backups = backups;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.instant("GET /livez", Access.ANYONE, _ -> Reply.json(object().put("live", true))),
+                Route.instant("GET /readyz", Access.ANYONE, _ -> readiness()),
+                Route.instant("GET /v1/nodes", Access.READER, _ -> nodes()),
+                Route.admin("GET /v1/admin/status", _ -> status()),
+                Route.admin("GET /v1/admin/hashes", _ -> JsonUtil.mapper().valueToTree(ledger.replicaHashes())),
+                Route.admin("POST /v1/admin/backups", call -> backUp(call.field("name"))),
+                change("POST /v1/admin/leader", call -> ledger.membership().moveLeader(call.field("id"))),
+                change("POST /v1/admin/members", call -> ledger.membership().add(member(call))),
+                change(
+                        "DELETE /v1/admin/members/{id}",
+                        call -> ledger.membership().remove(id(call))),
+                change(
+                        "POST /v1/admin/members/{id}/promote",
+                        call -> ledger.membership().promote(id(call))),
+                change(
+                        "POST /v1/admin/members/{id}/replace",
+                        call -> ledger.membership().replace(id(call), member(call))));
+    }
+
+    private Reply readiness() {
+        String problem = ledger.status().problem();
+        if (problem == null && liveness.isServing()) {
+            return Reply.json(object().put("ready", true));
+        }
+        return Reply.error(Problem.UNAVAILABLE, problem == null ? "This node is catching up or stopping" : problem);
+    }
+
+    private Reply nodes() {
+        RaftStatus status = ledger.status();
+        ObjectNode body = object().put("leader", status.leader());
+        ArrayNode nodes = body.putArray("nodes");
+        for (Member member : status.roster().all()) {
+            nodes.addObject()
+                    .put("id", member.id())
+                    .put("uri", uriOf.apply(member).toString())
+                    .put("voter", status.roster().voters().contains(member))
+                    .put("live", liveness.live().contains(member.id()));
+        }
+        return Reply.json(body);
+    }
+
+    private JsonNode status() {
+        RaftStatus status = ledger.status();
+        return object().put("id", self)
+                .put("leader", status.leader())
+                .put("term", status.term())
+                .put("commit-index", status.commitIndex())
+                .put("applied-index", status.appliedIndex())
+                .put("pending", status.pending())
+                .put("ready", status.ready())
+                .put("problem", status.problem());
+    }
+
+    private JsonNode backUp(String name) {
+        if (!name.matches("\\w[\\w.-]{0,99}")) {
+            throw new Rejection(Problem.BAD_REQUEST, "A backup's name is up to 100 letters, digits, '.', '_' or '-'");
+        }
+        Path directory = backups.resolve(name).toAbsolutePath();
+        ledger.backup(directory);
+        return object().put("directory", directory.toString());
+    }
+
+    private static Route change(String endpoint, Consumer<Call> change) {
+        return Route.admin(endpoint, call -> {
+            change.accept(call);
+            return null;
+        });
+    }
+
+    private static String id(Call call) {
+        return call.variable("id");
+    }
+
+    private static Member member(Call call) {
+        return Member.parse(call.field("member"));
+    }
+
+    private static ObjectNode object() {
+        return JsonUtil.mapper().createObjectNode();
+    }
+}
