@@ -8,6 +8,7 @@ import com.google.common.base.Throwables;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.client.WaybillCatalog;
 import io.waybill.harness.faults.check.FinalState;
 import io.waybill.harness.faults.history.History;
 import io.waybill.harness.faults.history.Message;
@@ -67,7 +68,7 @@ public final class Load {
                 .map(node -> proxy.doorTo(node).toString())
                 .collect(joining(","));
         stockClients = connect(RESTCatalog.class.getName(), proxy.balancer().toString(), 12);
-        ownClients = connect("io.waybill.client.WaybillCatalog", doors, 4);
+        ownClients = connect(WaybillCatalog.class.getName(), doors, 4);
         network.setLoss(0);
         ((SupportsNamespaces) stockClients.getFirst()).createNamespace(Namespace.of(site.namespace()));
         Site.TABLES.forEach(this::create);
@@ -129,18 +130,22 @@ public final class Load {
                 ? new LibraryWriter("Waybill client", own, site, table, random)
                 : new LibraryWriter("Iceberg client", stock, site, table, random);
         RawWriter raw = new RawWriter(stock, site, random);
-        // One case for each twentieth of the operations.
-        switch (random.nextInt(20)) {
-            case 0, 1, 2 -> library.append();
-            case 3 -> (random.nextBoolean() ? (Runnable) library::overwrite : (Runnable) library::compact).run();
-            case 4 -> (random.nextBoolean() ? (Runnable) library::expire : (Runnable) administrator::cycleTable).run();
-            case 5, 6 -> raw.commit(table, random.nextBoolean());
-            case 7 -> raw.transaction(List.copyOf(tables.subList(0, random.nextInt(2, 4))));
-            case 8, 9 -> raw.append(table, Duration.ZERO);
-            case 10 -> raw.append(table, Duration.ofHours(random.nextBoolean() ? 22 : 25));
-            case 11 -> raw.appendTwice(table);
-            case 12 -> administrator.count(table);
-            case 13 -> new Reader(stock, site, table).follow();
+        // Out of every forty operations.
+        switch (random.nextInt(40)) {
+            case 0, 1, 2, 3, 4, 5 -> library.append();
+            case 6 -> library.overwrite();
+            case 7 -> library.compact();
+            case 8 -> library.expire();
+            case 9 -> new ResumingWriter((WaybillCatalog) own, site, table).appendTwice();
+            case 10, 11 -> raw.commit(table, true);
+            case 12, 13 -> raw.commit(table, false);
+            case 14, 15 -> raw.transaction(List.copyOf(tables.subList(0, random.nextInt(2, 4))));
+            case 16, 17, 18, 19 -> raw.append(table, Duration.ZERO);
+            case 20 -> raw.append(table, Duration.ofHours(random.nextBoolean() ? 22 : 25));
+            case 21, 22 -> raw.appendTwice(table);
+            case 23, 24 -> administrator.count(table);
+            case 25 -> administrator.cycleTable();
+            case 26, 27 -> new Reader(stock, site, table).follow();
             default -> site.network().send(site.network().anyNode(), Message.of("GET", site.path(table)));
         }
     }

@@ -25,7 +25,8 @@ public final class FaultyNode {
                 () -> Instant.now().plusMillis(switches.clockOffsetMillis()),
                 switches::mayReach,
                 ledger -> bug.plantIn(new CrashingLedger(ledger, switches)),
-                storage -> storage);
+                storage -> storage,
+                raft -> bug == PlantedBug.NO_DISK_GUARD ? raft.withoutDiskGuard() : raft);
         Node node = Node.start(config, seams);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     }

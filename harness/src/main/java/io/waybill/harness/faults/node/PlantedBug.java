@@ -21,7 +21,9 @@ public enum PlantedBug {
     /** A refusal is sent without going through the log. */
     UNRECORDED_REFUSAL,
     /** A key's record is forgotten after three seconds. */
-    EARLY_EXPIRY;
+    EARLY_EXPIRY,
+    /** A node trusts whatever disk it starts with. */
+    NO_DISK_GUARD;
 
     Ledger plantIn(Ledger real) {
         return switch (this) {
@@ -29,7 +31,7 @@ public enum PlantedBug {
             case STALE_READS -> new StaleReads(real);
             case UNRECORDED_REFUSAL -> new UnrecordedRefusal(real);
             case EARLY_EXPIRY -> new EarlyExpiry(real);
-            default -> real;
+            case NONE, NO_DISK_GUARD -> real;
         };
     }
 
