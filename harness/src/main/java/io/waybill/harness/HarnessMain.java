@@ -1,6 +1,7 @@
 package io.waybill.harness;
 
 import io.waybill.cli.Main;
+import io.waybill.harness.bench.BenchCommand;
 import io.waybill.harness.demo.DemoCommand;
 import io.waybill.harness.faults.FaultsCommand;
 
@@ -9,6 +10,6 @@ public final class HarnessMain {
     private HarnessMain() {}
 
     public static void main(String[] args) {
-        Main.run(args, DemoCommand.class, FaultsCommand.class);
+        Main.run(args, DemoCommand.class, BenchCommand.class, FaultsCommand.class);
     }
 }

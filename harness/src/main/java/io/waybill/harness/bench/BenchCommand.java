@@ -1,0 +1,143 @@
+package io.waybill.harness.bench;
+
+import io.waybill.cli.Failure;
+import io.waybill.harness.bench.log.RunFolder;
+import io.waybill.harness.bench.report.Outage;
+import io.waybill.harness.bench.setup.Warehouse;
+import io.waybill.harness.bench.worker.RunClock;
+import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Workload;
+import io.waybill.harness.bench.workload.WorkloadFile;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code waybill bench}. */
+@Command(
+        name = "bench",
+        description = "Runs a workload, checks the promises and reports. Exits 0 only if all held.",
+        subcommands = {WorkCommand.class, ReportCommand.class})
+public final class BenchCommand implements Callable<Integer> {
+    /** Processes on one machine differ only in when they read its clock. */
+    private static final Duration LOCAL_SKEW = Duration.ofMillis(2);
+
+    @Parameters(paramLabel = "WORKLOAD", arity = "0..1", description = "A workload file, such as workloads/peak.json.")
+    @Nullable
+    Path file;
+
+    @Option(
+            names = "--scale",
+            paramLabel = "F",
+            description = "Multiplies tables, workers and rates, and below 1 the keys too.")
+    double scale = 1;
+
+    @Option(
+            names = "--uri",
+            paramLabel = "URI",
+            split = ",",
+            description = "A running catalog, Waybill or another. Default: a cluster of its own.")
+    List<URI> uris = new ArrayList<>();
+
+    @Option(names = "--strict", description = "Leaves rebase off on the tables.")
+    boolean strict;
+
+    @Option(
+            names = "--property",
+            paramLabel = "KEY=VALUE",
+            description = "An Iceberg client property, such as s3.endpoint.")
+    Map<String, String> properties = new HashMap<>();
+
+    @Option(
+            names = "--processes",
+            paramLabel = "N",
+            description = "Worker processes. Default: two, and more at high rates.")
+    int processes;
+
+    @Option(names = "--worker-option", paramLabel = "OPTION", description = "An option for the worker processes' JVMs.")
+    List<String> workerOptions = new ArrayList<>();
+
+    @Option(
+            names = "--prepare",
+            paramLabel = "FOLDER",
+            description = "Only creates the tables, for a run on several machines.")
+    @Nullable
+    Path prepareOnly;
+
+    @Mixin
+    OwnCluster own = new OwnCluster();
+
+    @Mixin
+    Verdict verdict = new Verdict();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        Path source = validate();
+        Workload workload = WorkloadFile.read(source, scale);
+        String name = source.getFileName() + (scale == 1 ? "" : " at scale " + scale) + (strict ? ", strict" : "");
+        Preparation preparation = Preparation.of(name, workload, strict, uris.isEmpty());
+        if (prepareOnly != null) {
+            new RunFolder(prepareOnly).save(preparation.on(uris, properties));
+            Console.say("Copy " + prepareOnly + " to each machine, and run `waybill bench work` there.");
+            return 0;
+        }
+        try (Scratch scratch = own.scratch()) {
+            RunFolder folder = new RunFolder(scratch.path().resolve("run"));
+            if (!uris.isEmpty()) {
+                Run run = preparation.on(uris, properties);
+                scratch.onClose(() -> Warehouse.endDelay(run));
+                return drive(run, folder, _ -> List.of());
+            }
+            Run run = own.start(scratch, preparation, properties);
+            return drive(run, folder, clock -> own.injectFaults(run, clock));
+        }
+    }
+
+    private int drive(Run run, RunFolder folder, Function<RunClock, List<Outage>> faults)
+            throws IOException, InterruptedException {
+        Workload workload = run.workload();
+        int count = processes > 0 ? processes : (int) Math.clamp(workload.peakRate() / 8000, 2, 16);
+        folder.save(run);
+        Console.say("Starting %,d workers in %d processes, for %.0f s"
+                .formatted(workload.workerCount(), count, workload.durationSeconds()));
+        CompletableFuture<List<Outage>> outages;
+        try (Workers workers = new Workers(folder, count, workerOptions)) {
+            RunClock clock = workers.start();
+            outages = CompletableFuture.supplyAsync(() -> faults.apply(clock), Thread::startVirtualThread);
+            workers.watch(clock, Console::say);
+        }
+        return verdict.deliver(folder, outages.join(), LOCAL_SKEW);
+    }
+
+    private Path validate() {
+        if (file == null) {
+            throw new Failure("Name a workload file, such as workloads/peak.json.");
+        }
+        if (!(scale > 0 && scale <= 1e6)) {
+            throw new Failure("--scale must be a number above 0.");
+        }
+        if (prepareOnly != null && uris.isEmpty()) {
+            throw new Failure("--prepare needs --uri.");
+        }
+        uris.replaceAll(uri -> {
+            if (uri.getHost() == null || !String.valueOf(uri.getScheme()).matches("https?")) {
+                throw new Failure("--uri takes addresses such as http://127.0.0.1:8181, not " + uri + ".");
+            }
+            return URI.create(uri.toString().replaceAll("/+$", ""));
+        });
+        verdict.requireWritable();
+        return file;
+    }
+}

@@ -1,0 +1,84 @@
+package io.waybill.harness.bench;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.cli.ClusterPlan;
+import io.waybill.cli.LocalCluster;
+import io.waybill.cli.LocalService;
+import io.waybill.harness.bench.report.Outage;
+import io.waybill.harness.bench.setup.KeyStock;
+import io.waybill.harness.bench.worker.RunClock;
+import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Workload;
+import io.waybill.harness.bench.workload.Workload.Fault;
+import io.waybill.harness.faults.node.FaultyNode;
+import io.waybill.harness.faults.node.PlantedBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The local cluster that a run starts when no {@code --uri} is given. */
+final class OwnCluster {
+    @Option(
+            names = "--dir",
+            paramLabel = "D",
+            description = "Where the run keeps its data until it ends. Default: ${DEFAULT-VALUE}.")
+    Path dir = Path.of(System.getProperty("java.io.tmpdir"));
+
+    @Option(names = "--keep", description = "Keeps that data, and the logs.")
+    boolean keep;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "The size of its own cluster. Default: ${DEFAULT-VALUE}.")
+    int nodes = 3;
+
+    @Option(names = "--config", paramLabel = "KEY=VALUE", description = "A setting for those nodes.")
+    Map<String, String> config = new HashMap<>();
+
+    @Option(names = "--node-option", paramLabel = "OPTION", description = "An option for those nodes' JVMs.")
+    List<String> jvmOptions = new ArrayList<>();
+
+    private @Nullable LocalCluster cluster;
+
+    Scratch scratch() throws IOException {
+        return new Scratch(dir, keep);
+    }
+
+    Run start(Scratch scratch, Preparation preparation, Map<String, String> properties) throws IOException {
+        cluster =
+                plan(scratch.path().resolve("cluster"), preparation.workload()).build();
+        scratch.onClose(cluster::close);
+        KeyStock.requireRoom(preparation.workload(), cluster);
+        Console.say("Starting " + nodes + " nodes in " + cluster.dir());
+        Run run = preparation.on(cluster.start().uris(), properties);
+        if (run.keysLoadedAtMillis() > 0) {
+            cluster.nodes().parallelStream().forEach(LocalService::stop);
+            KeyStock.load(run, cluster, Console::say);
+            Console.say("Starting the nodes again");
+            cluster.start();
+        }
+        return run;
+    }
+
+    /** Returns once the run is over and the cluster has a leader. */
+    List<Outage> injectFaults(Run run, RunClock clock) {
+        Workload workload = run.workload();
+        return new Faults(requireNonNull(cluster), run.layout(), Console::say)
+                .inject(workload.faults(), clock, workload.durationSeconds());
+    }
+
+    /** Production nodes, unless a partition needs the harness's. */
+    private ClusterPlan plan(Path folder, Workload workload) {
+        boolean partitions = workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.PARTITION);
+        ClusterPlan plan = partitions ? FaultyNode.plan(folder, PlantedBug.NONE) : LocalCluster.in(folder);
+        config.forEach(plan::config);
+        return plan.nodes(nodes).jvmOptions(jvmOptions.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,34 @@
+package io.waybill.harness.bench;
+
+import io.waybill.harness.bench.log.RunFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The last step of a run on several machines. */
+@Command(name = "report", description = "Checks the promises and reports, once every shard's files are in the folder.")
+final class ReportCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "FOLDER", description = "The run's folder, with the shard-* files of all machines.")
+    Path path = Path.of("");
+
+    @Option(
+            names = "--clock-skew-ms",
+            paramLabel = "MS",
+            description = "How far the machines' clocks may differ. Default: ${DEFAULT-VALUE}.")
+    int skewMillis = 50;
+
+    @Mixin
+    Verdict verdict = new Verdict();
+
+    @Override
+    public Integer call() throws IOException {
+        verdict.requireWritable();
+        return verdict.deliver(new RunFolder(path), List.of(), Duration.ofMillis(skewMillis));
+    }
+}

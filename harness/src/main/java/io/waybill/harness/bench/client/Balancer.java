@@ -1,0 +1,75 @@
+package io.waybill.harness.bench.client;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpMethod;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+
+/**
+ * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready,
+ * and a refused connection goes straight to the next.
+ */
+public final class Balancer implements AutoCloseable {
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
+    private static final long CHECK_TIMEOUT_MILLIS = 1000;
+
+    private final List<URI> nodes;
+    private final Set<URI> down = ConcurrentHashMap.newKeySet();
+    private final Connections checks;
+    private volatile boolean closed;
+
+    Balancer(Vertx vertx, List<URI> nodes) {
+        this.nodes = nodes;
+        this.checks = new Connections(vertx, 2, CHECK_TIMEOUT_MILLIS);
+        if (nodes.size() > 1) {
+            nodes.forEach(node -> Thread.startVirtualThread(() -> watch(node)));
+        }
+    }
+
+    <T> Reply<T> send(int worker, Function<URI, Reply<T>> request) {
+        for (int left = nodes.size(); ; left--) {
+            URI node = pick(worker);
+            Reply<T> answer = request.apply(node);
+            if (answer.status() != 0 || !answer.problem().contains("Connection refused") || nodes.size() == 1) {
+                return answer;
+            }
+            down.add(node);
+            if (left == 1) {
+                return answer;
+            }
+        }
+    }
+
+    private URI pick(int worker) {
+        URI own = nodes.get(worker % nodes.size());
+        if (!down.contains(own)) {
+            return own;
+        }
+        List<URI> up = nodes.stream().filter(node -> !down.contains(node)).toList();
+        return up.isEmpty() ? own : up.get(worker / nodes.size() % up.size());
+    }
+
+    private void watch(URI node) {
+        while (!closed) {
+            if (checks.send(HttpMethod.GET, node, "readyz", Map.of(), null).isFinal()) {
+                down.remove(node);
+            } else {
+                down.add(node);
+            }
+            sleepUninterruptibly(CHECK_INTERVAL);
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        checks.close();
+    }
+}

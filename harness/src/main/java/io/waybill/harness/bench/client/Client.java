@@ -1,0 +1,39 @@
+package io.waybill.harness.bench.client;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableCommit;
+
+/** One worker's way to the catalog, with connections and caches of its own. Tables are named by their numbers. */
+public interface Client extends AutoCloseable {
+    /** How much of a table an operation looks at, which tells a client what it can leave out. */
+    enum Need {
+        /** A plain append looks at nothing. */
+        NOTHING,
+        /** The table as it stands, with the snapshots since the operation's first load. */
+        RECENT,
+        HISTORY
+    }
+
+    /** Loads a table, and returns its last sequence number. */
+    long load(int table);
+
+    /** Gets hold of a table in order to change it. */
+    Table open(Witness witness, Need need);
+
+    /** Has {@code change} make one commit to an opened table. */
+    default void commit(Witness witness, Table table, Consumer<Table> change) {
+        change.accept(table);
+    }
+
+    /** @param witness that of the first table */
+    void commit(Witness witness, List<TableCommit> transaction);
+
+    /** Chooses the threads on which Iceberg reads and writes manifests. */
+    default void tune(SnapshotUpdate<?> update) {}
+
+    @Override
+    void close();
+}

@@ -1,0 +1,78 @@
+package io.waybill.harness.bench.client;
+
+import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.Vertx;
+import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpClientAgent;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
+import io.vertx.core.http.HttpMethod;
+import io.vertx.core.http.PoolOptions;
+import io.vertx.core.http.RequestOptions;
+import io.vertx.core.internal.VertxInternal;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/** One worker's HTTP connections, for callers that block. Replies stay compressed. */
+final class Connections implements AutoCloseable {
+    private final Context context;
+    private final HttpClientAgent http;
+    private final long timeoutMillis;
+
+    Connections(Vertx vertx, int perNode, long timeoutMillis) {
+        this.context = ((VertxInternal) vertx).createEventLoopContext();
+        this.http = vertx.createHttpClient(
+                new HttpClientOptions().setMaxChunkSize(1 << 16), new PoolOptions().setHttp1MaxSize(perNode));
+        this.timeoutMillis = timeoutMillis;
+    }
+
+    Reply<Body> send(HttpMethod method, URI base, String path, Map<String, String> headers, @Nullable String body) {
+        boolean tls = "https".equals(base.getScheme());
+        RequestOptions options = new RequestOptions()
+                .setMethod(method)
+                .setSsl(tls)
+                .setHost(base.getHost())
+                .setPort(base.getPort() > 0 ? base.getPort() : tls ? 443 : 80)
+                .setURI(base.getRawPath() + "/" + path);
+        headers.forEach(options::putHeader);
+        CompletableFuture<Reply<Body>> answer = new CompletableFuture<>();
+        context.runOnContext(_ -> exchange(options, body, answer));
+        return answer.join();
+    }
+
+    private void exchange(RequestOptions options, @Nullable String body, CompletableFuture<Reply<Body>> answer) {
+        Future<HttpClientRequest> request = Future.succeededFuture(options).compose(http::request);
+        long timer = context.owner().setTimer(timeoutMillis, _ -> {
+            answer.complete(Reply.none(new TimeoutException("No reply in " + timeoutMillis + " ms")));
+            request.onSuccess(HttpClientRequest::reset);
+        });
+        request.compose(open -> answer.isDone() ? Future.failedFuture("Timed out") : send(open, body))
+                .compose(response -> response.body().map(content -> answer(response, content)))
+                .onComplete((reply, failure) -> {
+                    context.owner().cancelTimer(timer);
+                    answer.complete(failure == null ? reply : Reply.none(failure));
+                });
+    }
+
+    private static Future<HttpClientResponse> send(HttpClientRequest request, @Nullable String body) {
+        // The response's future reports a failure too, and without a handler Vert.x would log each one.
+        request.exceptionHandler(_ -> {});
+        return body == null ? request.send() : request.send(body);
+    }
+
+    private static Reply<Body> answer(HttpClientResponse response, Buffer content) {
+        Body body = new Body(content.getBytes(), "gzip".equals(response.getHeader("Content-Encoding")));
+        int status = response.statusCode();
+        return new Reply<>(status, response::getHeader, content.length(), body, status < 400 ? "" : body.text());
+    }
+
+    @Override
+    public void close() {
+        http.close();
+    }
+}

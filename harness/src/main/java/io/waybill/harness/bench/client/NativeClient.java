@@ -1,0 +1,135 @@
+package io.waybill.harness.bench.client;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.waybill.client.Commit;
+import io.waybill.client.Outcome;
+import io.waybill.client.WaybillCatalog;
+import io.waybill.client.WaybillTable;
+import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Retry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableCommit;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/** Waybill's own client, as an application would use it: it keeps its tables, and saves each commit's key. */
+final class NativeClient implements Client {
+    /** All that a restart takes away. */
+    private record Life(WaybillCatalog catalog, Cache<Integer, WaybillTable> tables) {}
+
+    private final Layout layout;
+    private final FileIO io;
+    private final Map<String, String> properties;
+    private final Duration timeout;
+    private final int tablesKept;
+    private volatile Life life;
+
+    NativeClient(Layout layout, FileIO io, Map<String, String> properties, Duration timeout, int tablesKept) {
+        this.layout = layout;
+        this.io = io;
+        this.properties = properties;
+        this.timeout = timeout;
+        this.tablesKept = tablesKept;
+        this.life = begin();
+    }
+
+    @Override
+    public long load(int table) {
+        return sequenceOf(held(table, true).currentSnapshot());
+    }
+
+    @Override
+    public Table open(Witness witness, Need need) {
+        if (need == Need.NOTHING) {
+            return held(witness.table(), false);
+        }
+        WaybillTable table =
+                witness.load(() -> held(witness.table(), true), loaded -> sequenceOf(loaded.currentSnapshot()));
+        witness.lookFor(null, table.schema());
+        return table;
+    }
+
+    @Override
+    public void commit(Witness witness, Table table, Consumer<Table> change) {
+        Commit commit = witness.commit();
+        change.accept(((WaybillTable) table).under(commit));
+        Outcome receipt = commit.receipt();
+        Long snapshot = receipt.snapshotId();
+        if (snapshot != null) {
+            witness.acknowledge(
+                    snapshot,
+                    requireNonNullElseGet(receipt.sequenceNumber(), () -> sequenceOf(table.snapshot(snapshot))));
+        }
+    }
+
+    @Override
+    public void commit(Witness witness, List<TableCommit> transaction) {
+        life.catalog().commitTransaction(witness.commit(), transaction);
+    }
+
+    private WaybillTable held(int number, boolean fresh) {
+        Life now = life;
+        WaybillTable table = now.tables().getIfPresent(number);
+        if (table == null) {
+            table = now.catalog().table(layout.name(number));
+            now.tables().put(number, table);
+        } else if (fresh) {
+            table.refresh();
+        }
+        return table;
+    }
+
+    private Life begin() {
+        WaybillCatalog catalog = WaybillCatalog.builder()
+                .io(io)
+                .retries(new GovernedTransport.Policy(timeout))
+                .transport(inner -> new GovernedTransport(inner, this::restart))
+                .build("bench", properties);
+        return new Life(
+                catalog,
+                Caffeine.newBuilder()
+                        .executor(Runnable::run)
+                        .maximumSize(tablesKept)
+                        .softValues()
+                        .build());
+    }
+
+    private synchronized void restart() {
+        Life ended = life;
+        life = begin();
+        ended.tables().invalidateAll();
+        Thread.startVirtualThread(() -> {
+            // The worker's other operations still use it.
+            sleepUninterruptibly(Retry.PATIENCE.multipliedBy(2));
+            close(ended);
+        });
+    }
+
+    private static long sequenceOf(@Nullable Snapshot snapshot) {
+        return snapshot == null ? 0 : snapshot.sequenceNumber();
+    }
+
+    @Override
+    public void close() {
+        close(life);
+    }
+
+    private static void close(Life ended) {
+        try {
+            ended.catalog().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

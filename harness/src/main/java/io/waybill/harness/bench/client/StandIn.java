@@ -1,0 +1,139 @@
+package io.waybill.harness.bench.client;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.vertx.core.http.HttpMethod;
+import io.waybill.harness.bench.workload.Layout;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableCommit;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.metrics.MetricsReport;
+import org.apache.iceberg.rest.RESTCatalogProperties;
+import org.apache.iceberg.rest.requests.CommitTransactionRequest;
+import org.apache.iceberg.rest.requests.CommitTransactionRequestParser;
+import org.apache.iceberg.rest.requests.ReportMetricsRequest;
+import org.apache.iceberg.rest.requests.ReportMetricsRequestParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stock client at a fraction of the cost. Iceberg's own library still builds every change and writes every file;
+ * what is replaced is its HTTP client, its S3 client, its parsing of whole histories and its polling of thread pools.
+ */
+final class StandIn implements Client {
+    private static final ExecutorService SAME_THREAD = MoreExecutors.newDirectExecutorService();
+    private static final ExecutorService NEW_THREADS = Executors.newVirtualThreadPerTaskExecutor();
+
+    private record Version(String etag, long lastSequence) {}
+
+    /** The reply is absent if the table is as this worker last saw it. */
+    private record Loaded(long lastSequence, @Nullable TableReply reply) {}
+
+    private final Session session;
+    private final Layout layout;
+    private final FileIO io;
+    private final Semaphore pendingReports = new Semaphore(16);
+    private final Cache<Integer, Version> versions = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(RESTCatalogProperties.TABLE_CACHE_MAX_ENTRIES_DEFAULT)
+            .expireAfterWrite(Duration.ofMillis(RESTCatalogProperties.TABLE_CACHE_EXPIRE_AFTER_WRITE_MS_DEFAULT))
+            .build();
+
+    StandIn(Session session, Layout layout, FileIO io) {
+        this.session = session;
+        this.layout = layout;
+        this.io = io;
+    }
+
+    @Override
+    public long load(int table) {
+        return loadIfChanged(table).lastSequence();
+    }
+
+    @Override
+    public Table open(Witness witness, Need need) {
+        int table = witness.table();
+        Loaded loaded = witness.load(() -> loadIfChanged(table), Loaded::lastSequence);
+        StandInTable plain = new StandInTable(this, table, layout, io, need == Need.HISTORY ? 0 : witness.firstSeen());
+        WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence);
+        if (need != Need.NOTHING) {
+            plain.adopt(loaded.reply() != null ? loaded.reply() : refresh(table));
+            witnessed.inspect();
+        }
+        return new BaseTable(witnessed, layout.name(table).toString(), report -> report(table, report));
+    }
+
+    @Override
+    public void commit(Witness witness, List<TableCommit> transaction) {
+        List<UpdateTableRequest> changes = transaction.stream()
+                .map(part -> UpdateTableRequest.create(part.identifier(), part.requirements(), part.updates()))
+                .toList();
+        post(
+                session.paths().commitTransaction(),
+                CommitTransactionRequestParser.toJson(new CommitTransactionRequest(changes)));
+    }
+
+    /** An append has nothing to do in parallel, and Iceberg polls other threads' work only every 10 ms. */
+    @Override
+    public void tune(SnapshotUpdate<?> update) {
+        update.writeManifestsWith(SAME_THREAD, 1);
+        update.scanManifestsWith(update instanceof AppendFiles ? SAME_THREAD : NEW_THREADS);
+    }
+
+    TableReply refresh(int table) {
+        return TableReply.of(session.read(path(table), Map.of()).content());
+    }
+
+    TableReply commit(int table, String request) {
+        return TableReply.of(post(path(table), request).content());
+    }
+
+    private Reply<Body> post(String path, String request) {
+        return Attempts.current().commit(session.post(path, request), versions::invalidateAll);
+    }
+
+    private Loaded loadIfChanged(int table) {
+        Version known = versions.getIfPresent(table);
+        Reply<Body> answer = session.read(
+                path(table) + "?snapshots=all", known == null ? Map.of() : Map.of("If-None-Match", known.etag()));
+        if (known != null && answer.status() == 304) {
+            return new Loaded(known.lastSequence(), null);
+        }
+        TableReply reply = TableReply.of(answer.content());
+        String etag = answer.headers().apply("ETag");
+        if (etag != null) {
+            versions.put(table, new Version(etag, reply.lastSequence()));
+        }
+        return new Loaded(reply.lastSequence(), reply);
+    }
+
+    /** The stock client's queue of reports has no bound. This one drops them when the catalog is far behind. */
+    private void report(int table, MetricsReport report) {
+        if (session.reportsMetrics() && pendingReports.tryAcquire()) {
+            NEW_THREADS.execute(() -> {
+                String request = ReportMetricsRequestParser.toJson(ReportMetricsRequest.of(report));
+                session.send(HttpMethod.POST, session.paths().metrics(layout.name(table)), Map.of(), request);
+                pendingReports.release();
+            });
+        }
+    }
+
+    private String path(int table) {
+        return session.paths().table(layout.name(table));
+    }
+
+    @Override
+    public void close() {
+        session.close();
+    }
+}

@@ -1,0 +1,113 @@
+package io.waybill.harness.bench.client;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The reply to a load or a commit. Parsing it whole is most of a stock client's cost, so this parses what is asked for. */
+record TableReply(Body body, String metadataLocation, long lastSequence) {
+    /** Reads no further than the two fields that tell which version this is. */
+    static TableReply of(Body body) {
+        try (JsonParser json = JsonUtil.factory().createParser(body.open())) {
+            String location = null;
+            long sequence = -1;
+            json.nextToken();
+            while ((location == null || sequence < 0) && json.nextToken() != null) {
+                if (json.currentToken() == JsonToken.FIELD_NAME) {
+                    String field = json.currentName();
+                    json.nextToken();
+                    switch (field) {
+                        case "metadata" -> {}
+                        case "metadata-location" -> location = json.getText();
+                        case "last-sequence-number" -> sequence = json.getLongValue();
+                        default -> json.skipChildren();
+                    }
+                }
+            }
+            return new TableReply(
+                    body, Objects.requireNonNull(location, "The reply has no metadata-location"), sequence);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The table with its head, the snapshots from this sequence number on, and no logs. Only the head has a full summary. */
+    TableMetadata metadata(long since) {
+        try (JsonParser json = JsonUtil.factory().createParser(body.open())) {
+            json.nextToken();
+            while (!"metadata".equals(Objects.requireNonNull(json.nextFieldName(), "The reply has no metadata"))) {
+                json.nextToken();
+                json.skipChildren();
+            }
+            json.nextToken();
+            return TableMetadataParser.fromJson(metadataLocation, trimmed(json, Math.min(since, lastSequence)));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private ObjectNode trimmed(JsonParser json, long since) throws IOException {
+        ObjectNode table = JsonUtil.mapper().createObjectNode();
+        for (String field; (field = json.nextFieldName()) != null; ) {
+            json.nextToken();
+            switch (field) {
+                case "snapshots" ->
+                    readSnapshots(json, since, table.path("current-snapshot-id").asLong(), table.putArray(field));
+                case "snapshot-log", "metadata-log" -> json.skipChildren();
+                default -> table.set(field, JsonUtil.mapper().readTree(json));
+            }
+        }
+        if (!table.path("snapshots").isEmpty()) {
+            // Iceberg insists that the log ends with the head.
+            ObjectNode entry = table.putArray("snapshot-log").addObject();
+            entry.set("timestamp-ms", table.get("last-updated-ms"));
+            entry.set("snapshot-id", table.get("current-snapshot-id"));
+        }
+        return table;
+    }
+
+    private void readSnapshots(JsonParser json, long since, long head, ArrayNode kept) throws IOException {
+        for (int read = 1; json.nextToken() == JsonToken.START_OBJECT; read++) {
+            JsonNode snapshot = readSnapshot(json, since, head);
+            if (snapshot != null) {
+                kept.add(snapshot);
+            }
+            if (read % 1000 == 0) {
+                // Nothing preempts a virtual thread, and a long history must not hold up other operations.
+                LockSupport.parkNanos(1);
+            }
+        }
+    }
+
+    private @Nullable JsonNode readSnapshot(JsonParser json, long since, long head) throws IOException {
+        ObjectNode snapshot = JsonUtil.mapper().createObjectNode();
+        long sequence = lastSequence;
+        long id = head;
+        for (String field; (field = json.nextFieldName()) != null; ) {
+            json.nextToken();
+            sequence = field.equals("sequence-number") ? json.getLongValue() : sequence;
+            id = field.equals("snapshot-id") ? json.getLongValue() : id;
+            if (sequence < since && id != head) {
+                json.skipChildren();
+            } else if (field.equals("summary") && sequence < lastSequence && id != head) {
+                snapshot.putObject(field)
+                        .set(
+                                "operation",
+                                JsonUtil.mapper().<JsonNode>readTree(json).get("operation"));
+            } else {
+                snapshot.set(field, JsonUtil.mapper().readTree(json));
+            }
+        }
+        return sequence < since && id != head ? null : snapshot;
+    }
+}

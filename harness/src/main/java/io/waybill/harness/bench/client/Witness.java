@@ -1,0 +1,90 @@
+package io.waybill.harness.bench.client;
+
+import io.waybill.client.Commit;
+import io.waybill.harness.bench.workload.Layout;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.jspecify.annotations.Nullable;
+
+/** What a worker knows of one operation on one table. It outlives rebuilds and restarts. */
+public final class Witness {
+    private final Freshness freshness;
+    private final long operation;
+    private final int table;
+    private @Nullable UUID savedKey;
+    private long snapshotId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    private long firstSeen = Long.MAX_VALUE;
+    private long sequence;
+    private long reached;
+    private boolean acknowledged;
+
+    public Witness(Freshness freshness, long operation, int table) {
+        this.freshness = freshness;
+        this.operation = operation;
+        this.table = table;
+    }
+
+    /** Makes a load, and checks that it is not stale. */
+    public <T> T load(Supplier<T> load, ToLongFunction<T> lastSequence) {
+        long known = freshness.known(table);
+        T loaded = load.get();
+        long shown = lastSequence.applyAsLong(loaded);
+        freshness.check(table, known, shown);
+        firstSeen = Math.min(firstSeen, shown);
+        return loaded;
+    }
+
+    /** Looks for the change in a loaded table, and ends the operation if it is there unacknowledged. */
+    void lookFor(@Nullable Snapshot own, Schema schema) {
+        sequence = own == null ? sequence : own.sequenceNumber();
+        if (!acknowledged && (own != null || schema.asStruct().field(Layout.columnOf(operation)) != null)) {
+            acknowledge(sequence);
+            throw new Interruption.Landed();
+        }
+    }
+
+    /** Notes that the change has landed, and that the table has reached at least this sequence number. */
+    public void acknowledge(long atLeast) {
+        acknowledged = true;
+        reached = atLeast;
+        freshness.learn(table, atLeast);
+    }
+
+    /** A receipt names the snapshot, which the catalog or a rebuild may have chosen. */
+    void acknowledge(long snapshot, long itsSequence) {
+        snapshotId = snapshot;
+        sequence = itsSequence;
+        acknowledge(itsSequence);
+    }
+
+    /** The commit as Waybill's client names it: new at first, and from then on resumed under the saved key. */
+    Commit commit() {
+        Commit commit = savedKey == null ? Commit.create() : Commit.resume(savedKey);
+        savedKey = commit.key();
+        return commit;
+    }
+
+    public int table() {
+        return table;
+    }
+
+    public long snapshotId() {
+        return snapshotId;
+    }
+
+    public long firstSeen() {
+        return firstSeen;
+    }
+
+    public long sequence() {
+        return sequence;
+    }
+
+    public long reached() {
+        return reached;
+    }
+}

@@ -1,0 +1,14 @@
+package io.waybill.harness.bench.log;
+
+/** The ways in which a catalog can break a promise. */
+public enum Breach {
+    APPLIED_TWICE,
+    LOST,
+    APPLIED_THOUGH_REFUSED,
+    APPLIED_THOUGH_INVALID,
+    FORKED_HISTORY,
+    PARTIAL_TRANSACTION,
+    STALE_LOAD,
+    MISSING_FILE,
+    DIFFERENT_OUTCOME
+}

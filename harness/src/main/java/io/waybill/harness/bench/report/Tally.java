@@ -1,0 +1,84 @@
+package io.waybill.harness.bench.report;
+
+import io.waybill.harness.bench.log.Event;
+import io.waybill.harness.bench.log.Event.Result;
+import io.waybill.harness.bench.report.Latencies.Spread;
+import io.waybill.harness.bench.workload.Operation;
+import org.jspecify.annotations.Nullable;
+
+/** The figures of one slice of a run: a group, a table set, an operation or all of it. */
+final class Tally {
+    /** Rates count what ended in the timed part of the run. The rest is about what was due in it. */
+    record Figures(
+            double commitsPerS,
+            double offeredCommitsPerS,
+            double loadsPerS,
+            long gaveUp,
+            long refusedAsInvalid,
+            long failedLoads,
+            @Nullable Double steadyAppendP99Ms,
+            @Nullable Double attemptsPerCommit,
+            @Nullable Double replyBytesPerCommit,
+            Spread commits,
+            Spread loads,
+            Spread oldRetries) {}
+
+    private final Timing timing;
+    private final Latencies commits = new Latencies();
+    private final Latencies steadyAppends = new Latencies();
+    private final Latencies loads = new Latencies();
+    private final Latencies oldRetries = new Latencies();
+    private long acknowledged;
+    private long loaded;
+    private long offered;
+    private long refused;
+    private long attempts;
+    private long replyBytes;
+
+    Tally(Timing timing) {
+        this.timing = timing;
+    }
+
+    void add(Event event) {
+        Operation operation = event.operation();
+        if (event.done() && timing.isTimed(event.endedMicros())) {
+            acknowledged += operation.isCommit() ? 1 : 0;
+            loaded += operation == Operation.LOAD ? 1 : 0;
+        }
+        if (!timing.isTimed(event.dueMicros())) {
+            return;
+        }
+        switch (operation) {
+            case LOAD -> loads.add(event);
+            case OLD_RETRY -> oldRetries.add(event);
+            default -> addCommit(event);
+        }
+    }
+
+    private void addCommit(Event event) {
+        commits.add(event);
+        offered++;
+        refused += event.result() == Result.REFUSED ? 1 : 0;
+        attempts += event.attempts();
+        replyBytes += event.replyBytes();
+        if (event.operation() == Operation.APPEND && timing.isSteady(event.dueMicros())) {
+            steadyAppends.add(event);
+        }
+    }
+
+    Figures figures() {
+        return new Figures(
+                acknowledged / timing.timedSeconds(),
+                offered / timing.timedSeconds(),
+                loaded / timing.timedSeconds(),
+                commits.gaveUp(),
+                refused,
+                loads.gaveUp(),
+                steadyAppends.percentile(99),
+                offered == 0 ? null : (double) attempts / offered,
+                offered == 0 ? null : (double) replyBytes / offered,
+                commits.spread(),
+                loads.spread(),
+                oldRetries.spread());
+    }
+}

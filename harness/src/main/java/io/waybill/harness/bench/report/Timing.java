@@ -1,0 +1,26 @@
+package io.waybill.harness.bench.report;
+
+import static io.waybill.harness.bench.workload.Workload.micros;
+
+import io.waybill.harness.bench.workload.Workload;
+import java.util.List;
+
+/** Which parts of a run count for what. */
+record Timing(Workload workload, List<Outage> outages) {
+    static final double UNSTEADY_SECONDS = 5;
+
+    boolean isTimed(long at) {
+        return at >= micros(workload.warmupSeconds()) && at < micros(workload.durationSeconds());
+    }
+
+    boolean isSteady(long at) {
+        return isTimed(at)
+                && outages.stream()
+                        .noneMatch(outage -> at >= micros(outage.beganSeconds())
+                                && at < micros(outage.beganSeconds() + UNSTEADY_SECONDS));
+    }
+
+    double timedSeconds() {
+        return workload.durationSeconds() - workload.warmupSeconds();
+    }
+}

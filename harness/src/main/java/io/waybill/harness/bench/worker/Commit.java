@@ -1,0 +1,113 @@
+package io.waybill.harness.bench.worker;
+
+import io.waybill.harness.bench.client.Client;
+import io.waybill.harness.bench.client.Client.Need;
+import io.waybill.harness.bench.client.Interruption;
+import io.waybill.harness.bench.client.Witness;
+import io.waybill.harness.bench.log.Event.Effect;
+import io.waybill.harness.bench.workload.Arrival;
+import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableCommit;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.jspecify.annotations.Nullable;
+
+/** Plans a change, writes its file, and commits it to one table or several. */
+final class Commit implements Errand {
+    private record Part(Witness witness, Change change) {}
+
+    private final Stage stage;
+    private final Client client;
+    private final Arrival arrival;
+    private final RandomGenerator random;
+    private final List<Part> parts = new ArrayList<>();
+    private @Nullable Table planned;
+
+    Commit(Stage stage, Client client, Arrival arrival, RandomGenerator random) {
+        this.stage = stage;
+        this.client = client;
+        this.arrival = arrival;
+        this.random = random;
+        for (int table : arrival.tables()) {
+            Change change = new Change(
+                    stage.layout(), arrival.id(), arrival.operation(), table, random.nextInt(Layout.PARTITIONS));
+            parts.add(new Part(new Witness(stage.freshness(), arrival.id(), table), change));
+        }
+    }
+
+    @Override
+    public void run() {
+        plan();
+        if (operation().addsSnapshot()) {
+            arrival.tables().forEach(table -> stage.layout().write(stage.io(), table, arrival.id()));
+        }
+        stage.clock().sleepUntil(arrival.dueMicros());
+        while (true) {
+            try {
+                send();
+                return;
+            } catch (Interruption.Landed _) {
+                return;
+            } catch (Interruption.Restarted | CommitFailedException _) {
+                // Iceberg retries the other conflicts itself, but not those of a schema change or a transaction.
+                planned = null;
+            }
+        }
+    }
+
+    private void plan() {
+        Part part = parts.getFirst();
+        if (part.change().needsPlan()) {
+            planned = open(part);
+            parts.set(0, new Part(part.witness(), part.change().plan(planned, random)));
+        }
+    }
+
+    private void send() {
+        if (operation() == Operation.MULTI_TABLE) {
+            sendTransaction();
+        } else {
+            Part part = parts.getFirst();
+            client.commit(
+                    part.witness(),
+                    planned != null ? planned : open(part),
+                    table -> part.change().commitTo(table, client::tune));
+        }
+    }
+
+    private void sendTransaction() {
+        List<TableCommit> commits = new ArrayList<>();
+        for (Part part : parts) {
+            BaseTransaction staged = (BaseTransaction) open(part).newTransaction();
+            part.change().commitTo(staged.table(), client::tune);
+            commits.add(TableCommit.create(
+                    stage.layout().name(part.change().table()), staged.startMetadata(), staged.currentMetadata()));
+        }
+        client.commit(parts.getFirst().witness(), commits);
+        parts.forEach(part -> part.witness().acknowledge(part.witness().firstSeen() + 1));
+    }
+
+    private Table open(Part part) {
+        Need need = switch (operation()) {
+            case APPEND -> Need.NOTHING;
+            case EXPIRE -> Need.HISTORY;
+            default -> Need.RECENT;
+        };
+        return client.open(part.witness(), need);
+    }
+
+    @Override
+    public Operation operation() {
+        return parts.getFirst().change().operation();
+    }
+
+    @Override
+    public List<Effect> effects() {
+        return parts.stream().map(part -> part.change().effect(part.witness())).toList();
+    }
+}

@@ -1,0 +1,102 @@
+package io.waybill.harness.bench.worker;
+
+import io.waybill.harness.bench.client.Client;
+import io.waybill.harness.bench.client.Clients;
+import io.waybill.harness.bench.client.Session;
+import io.waybill.harness.bench.workload.Arrival;
+import io.waybill.harness.bench.workload.Group;
+import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Run;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/** The workers of one shard, connected and ready. Each group's workers are dealt round the shards. */
+public final class Crew implements AutoCloseable {
+    /** All workers together stay within the open files that a process is commonly allowed. */
+    private static final int CONNECTIONS = 12_000;
+
+    private static final int TABLES_KEPT = 20_000;
+
+    private record Worker(int group, int place) {}
+
+    private final Run run;
+    private final Layout layout;
+    private final Clients clients;
+    private final FileIO io;
+    private final List<Session> sessions;
+    private final Map<Worker, Client> workers;
+
+    public Crew(Run run, int shard, int shards) {
+        this.run = run;
+        this.layout = run.layout();
+        this.clients = new Clients(run.target());
+        this.io = run.openStorage();
+        List<Group> groups = run.driven().groups();
+        this.sessions = IntStream.range(0, groups.size())
+                .mapToObj(group ->
+                        clients.session(group + shard, groups.get(group).habits(), 100))
+                .toList();
+        List<Map.Entry<Worker, Integer>> numbered = new ArrayList<>();
+        int number = 0;
+        for (int group = 0; group < groups.size(); group++) {
+            for (int place = 0; place < groups.get(group).count(); place++, number++) {
+                if (number % shards == shard - 1) {
+                    numbered.add(Map.entry(new Worker(group, place), number / shards + shard));
+                }
+            }
+            if (shard == 1 && run.runsStock(groups.get(group))) {
+                numbered.add(Map.entry(new Worker(group, Arrival.REAL_STOCK), group));
+            }
+        }
+        this.workers = numbered.stream()
+                .gather(Gatherers.mapConcurrent(
+                        32, worker -> Map.entry(worker.getKey(), connect(worker.getKey(), worker.getValue()))))
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    /** The client of the operation's worker, or null if that is another shard's. */
+    @Nullable
+    Client clientFor(Arrival arrival) {
+        return workers.get(new Worker(arrival.group(), arrival.worker()));
+    }
+
+    /** For requests that no client would make by itself. */
+    Session sessionOf(int group) {
+        return sessions.get(group);
+    }
+
+    Layout layout() {
+        return layout;
+    }
+
+    FileIO io() {
+        return io;
+    }
+
+    private Client connect(Worker worker, int number) {
+        Group group = run.driven().groups().get(worker.group());
+        if (worker.place() == Arrival.REAL_STOCK) {
+            return clients.realStock(number, group.habits(), layout, io);
+        }
+        long everyone = run.workload().workerCount();
+        if (run.runsStock(group)) {
+            return Clients.standIn(
+                    clients.session(number, group.habits(), Math.clamp(CONNECTIONS / everyone, 4, 100)), layout, io);
+        }
+        return clients.waybill(group.habits(), Math.clamp(TABLES_KEPT / everyone, 16, 1000), layout, io);
+    }
+
+    @Override
+    public void close() {
+        workers.values().forEach(Client::close);
+        sessions.forEach(Session::close);
+        clients.close();
+        io.close();
+    }
+}

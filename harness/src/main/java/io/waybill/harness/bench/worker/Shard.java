@@ -1,0 +1,173 @@
+package io.waybill.harness.bench.worker;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.harness.bench.client.Attempts;
+import io.waybill.harness.bench.client.Client;
+import io.waybill.harness.bench.client.Freshness;
+import io.waybill.harness.bench.client.Interruption;
+import io.waybill.harness.bench.log.Event;
+import io.waybill.harness.bench.log.Event.Result;
+import io.waybill.harness.bench.log.EventLog;
+import io.waybill.harness.bench.log.Findings;
+import io.waybill.harness.bench.log.Progress;
+import io.waybill.harness.bench.workload.Arrival;
+import io.waybill.harness.bench.workload.Group.Habits;
+import io.waybill.harness.bench.workload.Operation;
+import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.apache.iceberg.exceptions.ValidationException;
+
+/** One process's share of a run. It starts each operation when it is due, whatever became of earlier ones. */
+public final class Shard implements Runnable {
+    /** Past this many for a group, operations start late. They are still timed from when they were due. */
+    private static final int MOST_IN_FLIGHT = (int) (Runtime.getRuntime().maxMemory() / (256 << 10));
+
+    private final Run run;
+    private final Workload workload;
+    private final Crew crew;
+    private final Stage stage;
+    private final Admission admission;
+    private final EventLog log;
+    private final Findings errors = new Findings();
+    private final LongAdder commits = new LongAdder();
+    private final LongAdder loads = new LongAdder();
+    private final LongAdder gaveUp = new LongAdder();
+    private final LongAdder inFlight = new LongAdder();
+
+    public Shard(Run run, Crew crew, RunClock clock, EventLog log) {
+        Findings breaches = new Findings();
+        this.run = run;
+        this.workload = run.driven();
+        this.crew = crew;
+        this.stage = new Stage(crew.layout(), crew.io(), clock, new Freshness(crew.layout(), breaches), breaches);
+        this.admission = new Admission(crew.layout());
+        this.log = log;
+    }
+
+    /** Returns once the last operation and the last late duplicate have ended. */
+    @Override
+    public void run() {
+        try (ExecutorService duplicates = Executors.newVirtualThreadPerTaskExecutor();
+                ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<Thread> dispatchers = new ArrayList<>();
+            for (int group = 0; group < workload.groups().size(); group++) {
+                // Compactions start ahead of the operations due before them, so they have a dispatcher of their own.
+                Predicate<Arrival> early = arrival -> arrival.operation() == Operation.COMPACTION;
+                dispatchers.add(dispatch(group, early, operations, duplicates));
+                dispatchers.add(dispatch(group, early.negate(), operations, duplicates));
+            }
+            dispatchers.forEach(Uninterruptibles::joinUninterruptibly);
+        }
+    }
+
+    public Progress progress() {
+        return new Progress(
+                commits.sum(),
+                loads.sum(),
+                inFlight.sum(),
+                gaveUp.sum(),
+                stage.breaches().count());
+    }
+
+    public Findings breaches() {
+        return stage.breaches();
+    }
+
+    public Findings errors() {
+        return errors;
+    }
+
+    private Thread dispatch(int group, Predicate<Arrival> wanted, Executor operations, Executor duplicates) {
+        double share = workload.groups().get(group).peakRate() / workload.peakRate();
+        Semaphore slots = new Semaphore((int) Math.max(256, share * MOST_IN_FLIGHT));
+        return Thread.ofPlatform()
+                .daemon()
+                .name("dispatcher-" + group)
+                .start(() -> run.schedule(group, stage.layout()).forEachRemaining(arrival -> {
+                    Client client = crew.clientFor(arrival);
+                    if (client != null && wanted.test(arrival)) {
+                        stage.clock().sleepUntil(arrival.startMicros());
+                        slots.acquireUninterruptibly();
+                        inFlight.increment();
+                        operations.execute(() -> {
+                            try {
+                                record(perform(arrival, client, duplicates));
+                            } finally {
+                                inFlight.decrement();
+                                slots.release();
+                            }
+                        });
+                    }
+                }));
+    }
+
+    private Event perform(Arrival arrival, Client client, Executor duplicates) {
+        long started = stage.clock().micros();
+        SplittableRandom random = new SplittableRandom(arrival.seed());
+        Habits habits = workload.groups().get(arrival.group()).habits();
+        Attempts attempts = new Attempts(
+                habits, stage.clock().nanosAt(arrival.dueMicros()), random.split(), stage.breaches(), duplicates);
+        Errand errand = switch (arrival.operation()) {
+            case LOAD -> new Load(stage, client, arrival.tables().getFirst());
+            case OLD_RETRY -> OldRetry.draw(stage, run, crew.sessionOf(arrival.group()), arrival, random);
+            default -> new Commit(stage, client, arrival, random);
+        };
+        Result result = attempt(arrival, errand, attempts);
+        OptionalLong acknowledged = attempts.acknowledgedNanos();
+        return new Event(
+                arrival.id(),
+                arrival.group(),
+                arrival.worker() == Arrival.REAL_STOCK,
+                errand.operation(),
+                arrival.dueMicros(),
+                started + arrival.dueMicros() - arrival.startMicros(),
+                stage.clock().microsAt(acknowledged.orElseGet(System::nanoTime)),
+                acknowledged.isPresent() ? Result.DONE : result,
+                attempts.inDoubt(),
+                attempts.commitRequests(),
+                attempts.replyBytes(),
+                errand.effects());
+    }
+
+    private Result attempt(Arrival arrival, Errand errand, Attempts attempts) {
+        if (!attempts.timeLeft().isPositive()) {
+            return Result.GAVE_UP;
+        }
+        try {
+            admission.run(
+                    arrival.tables(),
+                    run.runsStock(workload.groups().get(arrival.group())),
+                    attempts,
+                    () -> attempts.govern(errand));
+            return Result.DONE;
+        } catch (ValidationException _) {
+            return Result.REFUSED;
+        } catch (Interruption.GaveUp _) {
+            return Result.GAVE_UP;
+        } catch (RuntimeException e) {
+            errors.add(
+                    Workload.spell(errand.operation()) + ": " + e.getClass().getSimpleName(),
+                    String.valueOf(e.getMessage()));
+            return Result.GAVE_UP;
+        }
+    }
+
+    private void record(Event event) {
+        log.add(event);
+        if (event.result() == Result.GAVE_UP) {
+            gaveUp.increment();
+        } else if (event.done()) {
+            (event.operation().isCommit() ? commits : loads).increment();
+        }
+    }
+}

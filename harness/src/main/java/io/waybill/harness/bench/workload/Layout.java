@@ -1,0 +1,193 @@
+package io.waybill.harness.bench.workload;
+
+import io.waybill.harness.bench.workload.Workload.Range;
+import io.waybill.harness.bench.workload.Workload.TableSet;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SortOrder;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/**
+ * A run's tables, numbered from 0 in the order of their sets, and the names of their files.
+ *
+ * <p>A file is named after the operation that wrote it, which lets the check tell from a table alone what landed. The
+ * numbers below {@link #PARTITIONS} are the files that tables start with, one in each partition.
+ */
+public final class Layout {
+    public static final int PARTITIONS = 32;
+    public static final String PARTITION_COLUMN = "part";
+    public static final long ROWS_PER_FILE = 100;
+    private static final byte[] CONTENT = new byte[64];
+    private static final PartitionSpec SPEC = spec(schema(1));
+
+    private record Shape(int set, int columns, int snapshots) {}
+
+    private final List<String> setNames;
+    private final List<Shape> shapes = new ArrayList<>();
+    private final Map<Integer, TableMetadata> blanks = new ConcurrentHashMap<>();
+    private final String namespace;
+    private final String root;
+    private final Map<String, String> properties;
+
+    public Layout(Workload workload, String namespace, String root, Map<String, String> properties) {
+        this.setNames = workload.sets().stream().map(TableSet::name).toList();
+        this.namespace = namespace;
+        this.root = root;
+        this.properties = properties;
+        RandomGenerator random = new SplittableRandom(workload.seed());
+        for (int index = 0; index < setNames.size(); index++) {
+            TableSet set = workload.sets().get(index);
+            for (int n = 0; n < set.count(); n++) {
+                shapes.add(new Shape(index, logUniform(set.columns(), random), logUniform(set.snapshots(), random)));
+            }
+        }
+    }
+
+    public int size() {
+        return shapes.size();
+    }
+
+    /** The tables of these sets, in that order. */
+    public int[] tablesOf(List<String> sets) {
+        return sets.stream()
+                .mapToInt(setNames::indexOf)
+                .flatMap(set -> IntStream.range(0, size()).filter(table -> setOf(table) == set))
+                .toArray();
+    }
+
+    public int setOf(int table) {
+        return shapes.get(table).set();
+    }
+
+    public int startingSnapshots(int table) {
+        return shapes.get(table).snapshots();
+    }
+
+    /** Roughly the size of the table's metadata at the start. */
+    public int startingBytes(int table) {
+        return 800 * startingSnapshots(table) + 70 * shapes.get(table).columns();
+    }
+
+    /** Does some work for every table: many small ones at once, and as many big ones as fit in memory. */
+    public void forEachTable(IntConsumer work) {
+        int budget = (int) (Runtime.getRuntime().maxMemory() >> 20) / 2;
+        Semaphore megabytes = new Semaphore(budget, true);
+        IntStream.range(0, size())
+                .boxed()
+                .gather(Gatherers.mapConcurrent(128, table -> {
+                    int cost = Math.clamp((8L * startingBytes(table)) >> 20, 1, budget);
+                    megabytes.acquireUninterruptibly(cost);
+                    try {
+                        work.accept(table);
+                        return table;
+                    } finally {
+                        megabytes.release(cost);
+                    }
+                }))
+                .forEach(_ -> {});
+    }
+
+    public TableIdentifier name(int table) {
+        return TableIdentifier.of(namespace, "t" + table);
+    }
+
+    public String location(int table) {
+        return root + "/t" + table;
+    }
+
+    /** Metadata with the table's starting schema, spec and properties, and nothing else of its own. */
+    public TableMetadata blank(int table) {
+        return blanks.computeIfAbsent(shapes.get(table).columns(), columns -> {
+            Schema schema = schema(columns);
+            return TableMetadata.newTableMetadata(schema, spec(schema), SortOrder.unsorted(), root, properties);
+        });
+    }
+
+    /** All tables start with the same files, so that set-up need not write a million of them. */
+    public String path(int table, long file) {
+        return (file < PARTITIONS ? root + "/shared" : location(table)) + "/data/" + file + ".parquet";
+    }
+
+    public static long fileOf(String path) {
+        return Long.parseLong(path, path.lastIndexOf('/') + 1, path.lastIndexOf('.'), 10);
+    }
+
+    public static String columnOf(long operation) {
+        return "added_" + operation;
+    }
+
+    /** Writes a placeholder, since no catalog reads rows. */
+    public void write(FileIO io, int table, long file) {
+        try (OutputStream out = io.newOutputFile(path(table, file)).createOrOverwrite()) {
+            out.write(CONTENT);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public DataFile dataFile(int table, long file, int partition, long rows) {
+        return DataFiles.builder(SPEC)
+                .withPath(path(table, file))
+                .withFormat(FileFormat.PARQUET)
+                .withPartitionValues(List.of(Integer.toString(partition)))
+                .withFileSizeInBytes(CONTENT.length)
+                .withRecordCount(rows)
+                .build();
+    }
+
+    public DeleteFile deleteFile(int table, long file, DataFile target) {
+        return FileMetadata.deleteFileBuilder(SPEC)
+                .ofPositionDeletes()
+                .withPath(path(table, file))
+                .withFormat(FileFormat.PARQUET)
+                .withPartition(target.partition())
+                .withReferencedDataFile(target.location())
+                .withFileSizeInBytes(CONTENT.length)
+                .withRecordCount(1)
+                .build();
+    }
+
+    private static Schema schema(int columns) {
+        List<Type> types = List.of(
+                Types.LongType.get(), Types.StringType.get(), Types.DoubleType.get(), Types.TimestampType.withZone());
+        return new Schema(IntStream.rangeClosed(1, columns)
+                .mapToObj(id -> id == 1
+                        ? NestedField.required(id, PARTITION_COLUMN, Types.IntegerType.get())
+                        : NestedField.optional(id, "column_" + id, types.get(id % types.size())))
+                .toList());
+    }
+
+    private static PartitionSpec spec(Schema schema) {
+        return PartitionSpec.builderFor(schema).identity(PARTITION_COLUMN).build();
+    }
+
+    private static int logUniform(Range range, RandomGenerator random) {
+        // A logarithm needs a start above 0.
+        int shift = range.min() == 0 ? 1 : 0;
+        double low = range.min() + shift;
+        return (int) Math.round(low * Math.pow((range.max() + shift) / low, random.nextDouble())) - shift;
+    }
+}

@@ -1,0 +1,22 @@
+package io.waybill.harness.bench.workload;
+
+/** What a worker can be asked to do. */
+public enum Operation {
+    APPEND,
+    OVERWRITE,
+    DELETE,
+    COMPACTION,
+    SCHEMA_CHANGE,
+    EXPIRE,
+    MULTI_TABLE,
+    LOAD,
+    OLD_RETRY;
+
+    public boolean isCommit() {
+        return this != LOAD && this != OLD_RETRY;
+    }
+
+    public boolean addsSnapshot() {
+        return isCommit() && this != SCHEMA_CHANGE && this != EXPIRE;
+    }
+}

@@ -1,0 +1,93 @@
+package io.waybill.harness.bench.workload;
+
+import io.waybill.harness.bench.workload.Group.Habits;
+import io.waybill.harness.bench.workload.Group.Phase;
+import io.waybill.harness.bench.workload.Workload.Range;
+import io.waybill.harness.bench.workload.Workload.TableSet;
+import io.waybill.storage.Storage;
+import java.net.URI;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileIO;
+
+/**
+ * All that worker processes, the check and the report need to know about a run.
+ *
+ * @param root the location under which its tables lie
+ * @param storage the properties of the FileIO that reaches them
+ * @param keysLoadedAtMillis the time from which the ages of the existing keys count, or 0 if none were loaded
+ * @param notes where the run differs from what its file asks for
+ */
+public record Run(
+        String name,
+        Workload workload,
+        boolean strict,
+        Target target,
+        String namespace,
+        String root,
+        Map<String, String> storage,
+        long keysLoadedAtMillis,
+        List<String> notes) {
+
+    /** The catalog under test, and the Iceberg properties with which clients reach it and its files. */
+    public record Target(List<URI> uris, boolean waybill, Map<String, String> properties) {}
+
+    private static final double REAL_SHARE = 0.05;
+    private static final double REAL_RATE = 3;
+
+    /** The workload, with a table and a group for the real stock client if no group of its own is stock. */
+    public Workload driven() {
+        if (workload.groups().stream().anyMatch(this::runsStock)) {
+            return workload;
+        }
+        TableSet set = new TableSet(namespace, 1, new Range(30, 30), new Range(20, 20));
+        Group group = new Group(
+                Group.Engine.NOTEBOOK,
+                1,
+                Group.Client.STOCK,
+                List.of(set.name()),
+                0,
+                0,
+                List.of(new Phase(0, REAL_RATE)),
+                new TreeMap<>(Map.of(Operation.APPEND, 1.0, Operation.LOAD, 1.0)),
+                new Habits(Retry.EXPONENTIAL, 5_000, 0, 0, 0));
+        return workload.plus(set, group);
+    }
+
+    public FileIO openStorage() {
+        return Storage.open(root, storage);
+    }
+
+    /** Whether the group is one of the file's. */
+    public boolean counts(int group) {
+        return group < workload.groups().size();
+    }
+
+    /** Another catalog cannot serve Waybill's client, so there every group is stock. */
+    public boolean runsStock(Group group) {
+        return group.client() == Group.Client.STOCK || !target.waybill();
+    }
+
+    public Schedule schedule(int index, Layout layout) {
+        Workload driven = driven();
+        Group group = driven.groups().get(index);
+        double sample = runsStock(group) ? Math.min(REAL_SHARE, REAL_RATE / group.peakRate()) : 0;
+        return new Schedule(driven, index, layout.tablesOf(group.tables()), counts(index) ? sample : 1);
+    }
+
+    /** Iceberg's own retries are endless and immediate on these tables, which leaves the waiting to the workload. */
+    public Layout layout() {
+        Map<String, String> properties = Map.of(
+                TableProperties.FORMAT_VERSION,
+                "2",
+                TableProperties.COMMIT_NUM_RETRIES,
+                "1000000",
+                TableProperties.COMMIT_MIN_RETRY_WAIT_MS,
+                "0",
+                "waybill.rebase.enabled",
+                Boolean.toString(!strict));
+        return new Layout(driven(), namespace, root, properties);
+    }
+}

@@ -1,0 +1,93 @@
+package io.waybill.harness.bench.workload;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** A load on a catalog. docs/workloads.md describes each field. */
+public record Workload(
+        long seed,
+        double durationSeconds,
+        double warmupSeconds,
+        BlobLatency blobLatency,
+        long existingKeys,
+        List<TableSet> sets,
+        List<Group> groups,
+        List<Fault> faults) {
+
+    public record BlobLatency(double medianMillis, double p99Millis) {
+        public static final BlobLatency NONE = new BlobLatency(0, 0);
+    }
+
+    public record Range(int min, int max) {}
+
+    public record TableSet(String name, int count, Range columns, Range snapshots) {}
+
+    public record Fault(double atSeconds, double forSeconds, Action action, Target target) {
+        public enum Action {
+            KILL,
+            PAUSE,
+            PARTITION,
+            WIPE
+        }
+
+        public enum Target {
+            LEADER,
+            FOLLOWER
+        }
+    }
+
+    /** Multiplies tables, workers and rates, and below 1 the keys too. */
+    public Workload scaled(double factor) {
+        return new Workload(
+                seed,
+                durationSeconds,
+                warmupSeconds,
+                blobLatency,
+                Math.round(existingKeys * Math.min(1, factor)),
+                sets.stream()
+                        .map(set ->
+                                new TableSet(set.name(), scaled(set.count(), factor), set.columns(), set.snapshots()))
+                        .toList(),
+                groups.stream().map(group -> group.scaled(factor)).toList(),
+                faults);
+    }
+
+    /** This workload with one more group, on a set of its own. */
+    public Workload plus(TableSet set, Group group) {
+        return new Workload(
+                seed,
+                durationSeconds,
+                warmupSeconds,
+                blobLatency,
+                existingKeys,
+                Stream.concat(sets.stream(), Stream.of(set)).toList(),
+                Stream.concat(groups.stream(), Stream.of(group)).toList(),
+                faults);
+    }
+
+    public long tableCount() {
+        return sets.stream().mapToLong(TableSet::count).sum();
+    }
+
+    public long workerCount() {
+        return groups.stream().mapToLong(Group::count).sum();
+    }
+
+    public double peakRate() {
+        return groups.stream().mapToDouble(Group::peakRate).sum();
+    }
+
+    /** A constant as files and reports spell it. */
+    public static String spell(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
+    }
+
+    public static long micros(double seconds) {
+        return Math.round(seconds * 1e6);
+    }
+
+    static int scaled(int count, double factor) {
+        return Math.clamp(Math.round(count * factor), 1, Integer.MAX_VALUE);
+    }
+}
