@@ -1,0 +1,177 @@
+package io.waybill.harness.client;
+
+import static io.waybill.harness.client.Lake.assertHolds;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.waybill.cli.LocalService;
+import io.waybill.cli.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Moving in from another REST catalog, which here is a map of paths to answers, and moving out again. */
+class MigrationTest extends OnACluster {
+    private final Map<String, String> source = new ConcurrentHashMap<>();
+    private HttpServer server;
+    private String top;
+    private String output = "";
+
+    @BeforeEach
+    void startTheOtherCatalog() throws IOException {
+        top = "old" + name.namespace();
+        source.clear();
+        source.put("/v1/config", "{\"defaults\":{},\"overrides\":{}}");
+        source.put("/v1/namespaces", "{\"namespaces\":[[\"%s\"]]}".formatted(top));
+        source.put("/v1/namespaces?parent=" + top, "{\"namespaces\":[[\"%s\",\"eu\"]]}".formatted(top));
+        namespace(List.of(top), "orders", "parcels");
+        namespace(List.of(top, "eu"), "depots");
+        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 64, "/", this::answer);
+        server.start();
+    }
+
+    @AfterEach
+    void stopTheOtherCatalog() {
+        server.stop(0);
+    }
+
+    @Test
+    void importsEveryTableAndResumesAfterAFailure() {
+        DataFile order = table(TableIdentifier.of(top, "orders"), empty());
+        DataFile depot = table(TableIdentifier.of(top, "eu", "depots"), empty());
+        assertThat(runImport()).isEqualTo(1);
+        assertThat(output).contains("parcels", "3 of 3 tables: 2 imported, 0 already there, 1 failed.");
+
+        Table orders = client().loadTable(TableIdentifier.of(top, "orders"));
+        DataFile later = Lake.file(orders);
+        orders.newAppend().appendFile(later).commit();
+        DataFile parcel = table(TableIdentifier.of(top, "parcels"), empty());
+        assertThat(runImport()).as(output).isZero();
+        assertThat(output).contains("3 of 3 tables: 1 imported, 2 already there, 0 failed.");
+
+        assertHolds(orders, order, later);
+        assertHolds(stock.loadTable(TableIdentifier.of(top, "parcels")), parcel);
+        assertHolds(stock.loadTable(TableIdentifier.of(top, "eu", "depots")), depot);
+        assertThat(stock.loadNamespaceMetadata(Namespace.of(top, "eu"))).containsEntry("owner", "freight");
+    }
+
+    @Test
+    void neitherOverwritesNorSkipsATableThatDiffers() {
+        TableIdentifier moving = TableIdentifier.of(top, "orders");
+        TableMetadata start = empty();
+        DataFile imported = table(moving, start);
+        table(TableIdentifier.of(top, "parcels"), empty());
+        table(TableIdentifier.of(top, "eu", "depots"), empty());
+        assertThat(runImport()).as(output).isZero();
+
+        table(moving, start);
+        table(TableIdentifier.of(top, "parcels"), empty());
+        assertThat(runImport()).isEqualTo(1);
+        assertThat(output).contains("orders: The source has changes", "parcels: Waybill has another table");
+        assertHolds(stock.loadTable(moving), imported);
+    }
+
+    @Test
+    void importsOneNamespace() {
+        table(TableIdentifier.of(top, "eu", "depots"), empty());
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();
+        assertThat(stock.listTables(Namespace.of(top))).isEmpty();
+        assertThat(stock.listTables(Namespace.of(top, "eu"))).hasSize(1);
+    }
+
+    @Test
+    void aMetadataFileOpensInPlainIcebergWithNoCatalogRunning() {
+        Table table = client().loadTable(name);
+        List<DataFile> files = Lake.files(table, 3);
+        files.forEach(file -> table.newAppend().appendFile(file).commit());
+        observed.refresh();
+        String location = ((HasTableOperations) observed).operations().current().metadataFileLocation();
+        cluster.nodes().forEach(LocalService::kill);
+
+        Table plain = new BaseTable(new StaticTableOperations(location, observed.io()), "plain");
+        assertHolds(plain, files);
+        assertThat(plain.history()).hasSize(3);
+    }
+
+    private int runImport(String... options) {
+        String from = "http://127.0.0.1:" + server.getAddress().getPort();
+        var text = new StringWriter();
+        var writer = new PrintWriter(text, true);
+        Stream<String> command =
+                Stream.of("import", from, "--uri", cluster.uris().getLast().toString());
+        int status = Main.commandLine()
+                .setOut(writer)
+                .setErr(writer)
+                .execute(Stream.concat(command, Stream.of(options)).toArray(String[]::new));
+        output = text.toString();
+        return status;
+    }
+
+    private TableMetadata empty() {
+        String location = cluster.warehouse() + "/elsewhere/" + UUID.randomUUID();
+        var created = TableMetadata.newTableMetadata(Lake.SCHEMA, PartitionSpec.unpartitioned(), location, Map.of());
+        return TableMetadata.buildFrom(created).discardChanges().build();
+    }
+
+    /** Gives the other catalog a table: {@code base} with one more file. */
+    private DataFile table(TableIdentifier table, TableMetadata base) {
+        Draft draft = new Draft(base, observed.io());
+        DataFile file = Lake.file(new BaseTable(draft, "source"));
+        draft.then(t -> t.newAppend().appendFile(file).commit());
+        String location = draft.metadataFileLocation("00001-" + UUID.randomUUID() + ".metadata.json");
+        TableMetadataParser.write(draft.current(), observed.io().newOutputFile(location));
+        source.put(
+                path(List.of(table.namespace().levels())) + "/tables/" + table.name(),
+                "{\"metadata-location\":\"%s\",\"metadata\":%s}"
+                        .formatted(location, TableMetadataParser.toJson(draft.current())));
+        return file;
+    }
+
+    private void namespace(List<String> levels, String... tables) {
+        String json = levels.stream().collect(joining("\",\"", "[\"", "\"]"));
+        source.put(path(levels), "{\"namespace\":%s,\"properties\":{\"owner\":\"freight\"}}".formatted(json));
+        source.put(
+                path(levels) + "/tables",
+                Stream.of(tables)
+                        .map(table -> "{\"namespace\":%s,\"name\":\"%s\"}".formatted(json, table))
+                        .collect(joining(",", "{\"identifiers\":[", "]}")));
+    }
+
+    private static String path(List<String> levels) {
+        return "/v1/namespaces/" + String.join("\u001f", levels);
+    }
+
+    private void answer(HttpExchange exchange) throws IOException {
+        String path = exchange.getRequestURI().getPath();
+        boolean underTop = String.valueOf(exchange.getRequestURI().getQuery()).matches(".*parent=" + top + "(&.*)?");
+        String body = source.get(underTop ? path + "?parent=" + top : path);
+        String missing = "{\"error\":{\"message\":\"Not here\",\"type\":\"NoSuchTableException\",\"code\":404}}";
+        try (exchange) {
+            exchange.sendResponseHeaders(body == null ? 404 : 200, 0);
+            exchange.getResponseBody().write((body == null ? missing : body).getBytes(UTF_8));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.waybill.harness.client;
+
+import static java.util.stream.Collectors.joining;
+
+import io.waybill.cli.LocalCluster;
+import io.waybill.client.WaybillCatalog;
+import io.waybill.client.transport.Answer;
+import io.waybill.client.transport.Attempt;
+import io.waybill.client.transport.Transport;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.io.CloseableGroup;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes for the class, and for each test an empty table, which {@code observed} sees through a stock client. */
+@Timeout(300)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class OnACluster {
+    LocalCluster cluster;
+    RESTCatalog stock;
+    TableIdentifier name;
+    Table observed;
+    private CloseableGroup opened;
+
+    /** Decides what happens to an attempt on its way to {@code wire}, and to the answer on its way back. */
+    interface Meddler {
+        Answer send(Attempt attempt, Transport wire) throws IOException;
+    }
+
+    @BeforeAll
+    void startCluster(@TempDir Path dir) {
+        cluster = LocalCluster.in(dir).start();
+    }
+
+    @BeforeEach
+    void createTable() {
+        cluster.start();
+        opened = new CloseableGroup();
+        stock = stockClient(cluster.uris().getFirst());
+        name = TableIdentifier.of(
+                Namespace.of("n" + UUID.randomUUID().toString().substring(0, 8)), "scans");
+        stock.createNamespace(name.namespace());
+        observed = stock.createTable(name, Lake.SCHEMA);
+    }
+
+    @AfterEach
+    void closeClients() throws IOException {
+        opened.close();
+    }
+
+    @AfterAll
+    void stopCluster() {
+        cluster.close();
+    }
+
+    RESTCatalog stockClient(URI node) {
+        RESTCatalog catalog = new RESTCatalog();
+        catalog.initialize("stock", Map.of("uri", node.toString()));
+        opened.addCloseable(catalog);
+        return catalog;
+    }
+
+    WaybillCatalog client() {
+        return client((attempt, wire) -> wire.send(attempt));
+    }
+
+    WaybillCatalog client(Meddler meddler) {
+        return client(WaybillCatalog.builder().transport(wire -> attempt -> meddler.send(attempt, wire)), Map.of());
+    }
+
+    WaybillCatalog client(WaybillCatalog.Builder builder, Map<String, String> more) {
+        Map<String, String> properties = new HashMap<>(more);
+        properties.putIfAbsent("uri", cluster.uris().stream().map(URI::toString).collect(joining(",")));
+        WaybillCatalog catalog = builder.build("ours", properties);
+        opened.addCloseable(catalog);
+        return catalog;
+    }
+}
