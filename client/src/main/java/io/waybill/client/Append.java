@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.EnvironmentContext;
 import org.apache.iceberg.ManifestFile;
@@ -71,7 +72,13 @@ final class Append implements AppendFiles {
             throw new IllegalArgumentException(
                     "Cannot find partition spec " + file.specId() + " for data file: " + file.location());
         }
-        DataFile copy = file.copy();
+        // A file from a scan carries the row ids that it had there, and an append assigns new ones.
+        DataFile copy = file.firstRowId() == null
+                ? file.copy()
+                : DataFiles.builder(table.definition().spec(file.specId()))
+                        .copy(file)
+                        .withFirstRowId(null)
+                        .build();
         files.add(copy);
         return remember(append -> append.appendFile(copy));
     }
@@ -167,9 +174,9 @@ final class Append implements AppendFiles {
                 ;
                 retries--) {
             metrics.attempts().increment();
-            Call call = Call.post(table.path + "/append", request.on(table.headOf(branch)), table.name);
+            Call call = Call.post(table.path("append"), request.on(table.headOf(branch)), table.name);
             try {
-                return commit.send(table.sender, call, answer -> Outcome.of(answer.json()));
+                return commit.send(table.sender, call);
             } catch (CommitFailedException | ConflictException e) {
                 table.load(false);
                 if (retries <= 0 || e instanceof ConflictException) {

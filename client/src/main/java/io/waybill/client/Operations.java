@@ -1,9 +1,6 @@
 package io.waybill.client;
 
-import io.waybill.client.transport.Call;
-import io.waybill.protocol.Headers;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.LocationProviders;
@@ -15,7 +12,6 @@ import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
-import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.util.LocationUtil;
 
 /**
@@ -50,10 +46,8 @@ record Operations(
     @Override
     public void commit(TableMetadata base, TableMetadata metadata) {
         List<MetadataUpdate> updates = metadata.changes();
-        var request = new UpdateTableRequest(UpdateRequirements.forUpdateTable(base, updates), updates);
-        Call call = Call.post(table.path, UpdateTableRequestParser.toJson(request), table.name)
-                .with(Map.of(Headers.REBASE, Boolean.toString(rebase.getAsBoolean()), "Prefer", "return=minimal"));
-        commits.get().send(table.sender, call, Outcome::ofHeaders);
+        var change = UpdateTableRequest.create(table.name, UpdateRequirements.forUpdateTable(base, updates), updates);
+        commits.get().send(table.sender, table.paths, List.of(change), rebase.getAsBoolean());
         table.changed();
     }
 

@@ -34,8 +34,11 @@ public record Outcome(
         return kind == Kind.COMMITTED;
     }
 
-    /** From a standard commit's headers. Its body is the whole table, which is not worth parsing. */
-    static Outcome ofHeaders(Answer answer) {
+    /** From a success, which has a receipt in its body or only a header. */
+    static Outcome of(Answer answer) {
+        if (answer.body().length > 0) {
+            return of(answer.json());
+        }
         String snapshotId = answer.header(Headers.SNAPSHOT_ID);
         return new Outcome(Kind.COMMITTED, snapshotId == null ? null : Long.valueOf(snapshotId), null, null);
     }

@@ -14,12 +14,13 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.ErrorHandlers;
 import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.ResourcePaths;
 import org.jspecify.annotations.Nullable;
 
 /** What one table object knows of its table. A commit only marks that knowledge stale, and whoever needs more loads. */
 final class RemoteTable {
     final TableIdentifier name;
-    final String path;
+    final ResourcePaths paths;
     final Sender sender;
     final FileIO io;
 
@@ -38,13 +39,13 @@ final class RemoteTable {
 
     RemoteTable(
             TableIdentifier name,
-            String path,
+            ResourcePaths paths,
             Sender sender,
             FileIO io,
             Cache<TableIdentifier, Version> cache,
             Version held) {
         this.name = name;
-        this.path = path;
+        this.paths = paths;
         this.sender = sender;
         this.io = io;
         this.cache = cache;
@@ -77,10 +78,20 @@ final class RemoteTable {
         }
     }
 
-    /** The newest snapshot known to be on a branch, without a load. */
+    String path(String endpoint) {
+        return paths.table(name) + "/" + endpoint;
+    }
+
+    /** The newest snapshot known to be on a branch, without a load. A new branch starts from main. */
     synchronized @Nullable Long headOf(String branch) {
+        if (appended.containsKey(branch)) {
+            return appended.get(branch);
+        }
         SnapshotRef ref = held.metadata().ref(branch);
-        return appended.getOrDefault(branch, ref == null ? null : ref.snapshotId());
+        if (ref != null) {
+            return ref.snapshotId();
+        }
+        return branch.equals(SnapshotRef.MAIN_BRANCH) ? null : headOf(SnapshotRef.MAIN_BRANCH);
     }
 
     synchronized void appended(String branch, @Nullable Long snapshotId) {
@@ -98,7 +109,7 @@ final class RemoteTable {
         Version since = cached != null && (held.token() == null || cached.isAfter(held)) ? cached : held;
         String token = since.token();
         String query = "?file=" + withFile + (token == null ? "" : "&since=" + RESTUtil.encodeString(token));
-        Answer answer = sender.send(Call.get(path + "/changes" + query, name));
+        Answer answer = sender.send(Call.get(path("changes") + query, name));
         Version loaded =
                 since.with(answer.orThrow(ErrorHandlers.tableErrorHandler()).json());
         if (loaded != cached) {

@@ -1,8 +1,6 @@
 package io.waybill.client;
 
-import io.waybill.client.transport.Call;
 import io.waybill.client.transport.Sender;
-import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +15,6 @@ import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.RESTSessionCatalog;
-import org.apache.iceberg.rest.requests.CommitTransactionRequest;
-import org.apache.iceberg.rest.requests.CommitTransactionRequestParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 
 /** Iceberg's REST catalog, except that the tables it hands out are ours. */
@@ -74,15 +70,10 @@ final class Session extends RESTSessionCatalog {
     }
 
     void commitTransaction(Commit commit, List<TableCommit> changes) {
-        var request = new CommitTransactionRequest(changes.stream()
+        List<UpdateTableRequest> requests = changes.stream()
                 .map(change -> UpdateTableRequest.create(change.identifier(), change.requirements(), change.updates()))
-                .toList());
-        Call call = Call.post(
-                        wiring.paths().commitTransaction(),
-                        CommitTransactionRequestParser.toJson(request),
-                        changes.get(0).identifier())
-                .with(Map.of(Headers.REBASE, "false"));
-        commit.send(sender(), call, Outcome::ofHeaders);
+                .toList();
+        commit.send(sender(), wiring.paths(), requests, false);
     }
 
     Sender sender() {

@@ -101,8 +101,7 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     }
 
     WaybillTable table(String fullName, TableIdentifier name, Version held) {
-        var remote = new RemoteTable(
-                name, paths().table(name), sender(), ready().io(), requireNonNull(connection).versions, held);
+        var remote = new RemoteTable(name, paths(), sender(), ready().io(), requireNonNull(connection).versions, held);
         return new WaybillTable(remote, Commit::create, fullName, ready().reporter());
     }
 
