@@ -79,7 +79,6 @@ final class Transplant {
                         && !delta.snapshot().is(DataOperations.APPEND))) {
             throw cannotMove(delta);
         }
-        removeFiles();
         for (Delta.Created own : delta.created()) {
             long added = own.entries().stream()
                     .filter(entry -> entry.wasAddedBy(snapshotId))
@@ -89,6 +88,7 @@ final class Transplant {
                 created.add(reusable ? own.manifest().withFirstRowId(null) : onlyAdded(own.manifest()));
             }
         }
+        removeFiles();
     }
 
     private Manifest onlyAdded(Manifest source) {

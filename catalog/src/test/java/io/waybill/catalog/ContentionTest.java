@@ -1,0 +1,123 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.protocol.Headers;
+import io.waybill.tables.files.Parallel;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.junit.jupiter.api.Test;
+
+class ContentionTest {
+    private final TestCatalog catalog = new TestCatalog();
+    private final Parallel parallel = new Parallel(Platform.system());
+
+    @Test
+    void twoOwnersOfOneTableKeepOneHistory() {
+        catalog.create("t", Map.of());
+
+        List<Reply> replies = parallel.map(
+                IntStream.range(0, 400).boxed().toList(),
+                i -> (i % 2 == 0 ? catalog.owner : catalog.other)
+                        .handle(catalog.request(
+                                Operation.APPEND,
+                                "t",
+                                TestCatalog.appendOf(catalog.newFile(0)).toString())));
+
+        assertThat(replies).allMatch(reply -> reply.status() == 200);
+        List<Snapshot> history = catalog.load("t").snapshots();
+        assertThat(history).hasSize(400);
+        IntStream.range(1, 400)
+                .forEach(i -> assertThat(history.get(i).parentId())
+                        .isEqualTo(history.get(i - 1).snapshotId()));
+        assertThat(catalog.table("t", "reader").newScan().planFiles()).hasSize(400);
+    }
+
+    @Test
+    void strictWritersAllLandBecauseLosersTakeTurns() {
+        catalog.create("t", Map.of());
+
+        parallel.forEach(IntStream.range(0, 12).boxed().toList(), writer -> {
+            Table table = catalog.table("t", "writer-" + writer);
+            IntStream.range(0, 4)
+                    .forEach(_ ->
+                            table.newFastAppend().appendFile(catalog.newFile(0)).commit());
+        });
+
+        assertThat(catalog.load("t").snapshots()).hasSize(48);
+    }
+
+    @Test
+    void aWriterThatNeverUsesItsTurnLosesIt() {
+        Table table = catalog.create("t", Map.of());
+        String stale = appendRequest(table, "t");
+        catalog.append("t");
+        Caller loser = catalog.caller("loser", catalog.newKey(), null);
+        assertThat(catalog.owner
+                        .handle(catalog.request(Operation.COMMIT_TABLE, "t", stale, loser))
+                        .status())
+                .isEqualTo(409);
+
+        catalog.table("t", "loser");
+        catalog.append("t");
+
+        assertThat(catalog.load("t").snapshots()).hasSize(2);
+    }
+
+    @Test
+    void aTransactionChangesAllItsTablesOrNone() {
+        Table a = catalog.create("a", Map.of());
+        Table b = catalog.create("b", Map.of());
+        String stale = transactionOn(a, b);
+        catalog.append("b");
+
+        assertThat(catalog.send(Operation.COMMIT_TRANSACTION, "", stale).status())
+                .isEqualTo(409);
+        assertThat(catalog.load("a").snapshots()).isEmpty();
+
+        b.refresh();
+        String fresh = transactionOn(a, b);
+        assertThat(catalog.send(Operation.COMMIT_TRANSACTION, "", fresh).status())
+                .isEqualTo(204);
+        assertThat(catalog.send(Operation.COMMIT_TRANSACTION, "", fresh).headers())
+                .containsEntry(Headers.REPLAYED, "true");
+        assertThat(catalog.load("a").snapshots()).hasSize(1);
+        assertThat(catalog.load("b").snapshots()).hasSize(2);
+    }
+
+    @Test
+    void transactionsLandAmidAnotherNodesAppends() {
+        Map<String, String> rebasing = Map.of("waybill.rebase.enabled", "true");
+        catalog.create("a", rebasing);
+        catalog.create("b", rebasing);
+
+        parallel.forEach(IntStream.range(0, 200).boxed().toList(), i -> {
+            if (i % 10 == 0) {
+                String body = transactionOn(catalog.table("a", "" + i), catalog.table("b", "" + i));
+                assertThat(catalog.other
+                                .handle(catalog.request(Operation.COMMIT_TRANSACTION, "", body))
+                                .status())
+                        .isEqualTo(204);
+            } else {
+                catalog.append(i % 2 == 0 ? "a" : "b");
+            }
+        });
+
+        assertThat(catalog.table("a", "reader").newScan().planFiles()).hasSize(100);
+        assertThat(catalog.table("b", "reader").newScan().planFiles()).hasSize(120);
+    }
+
+    private String transactionOn(Table a, Table b) {
+        return "{\"table-changes\": [" + appendRequest(a, "a") + "," + appendRequest(b, "b") + "]}";
+    }
+
+    private String appendRequest(Table table, String name) {
+        Transaction transaction = table.newTransaction();
+        transaction.newFastAppend().appendFile(catalog.newFile(0)).commit();
+        return TestOperations.requestFor(name, transaction);
+    }
+}

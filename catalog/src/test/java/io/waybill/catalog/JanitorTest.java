@@ -1,0 +1,150 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
+import org.junit.jupiter.api.Test;
+
+class JanitorTest {
+    private static final Map<String, String> EXPIRING = Map.of(
+            "waybill.expire.enabled", "true",
+            "history.expire.max-snapshot-age-ms", "60000",
+            "commit.manifest.min-count-to-merge", "4");
+
+    private final TestCatalog catalog = new TestCatalog();
+
+    @Test
+    void aChangedTableGetsAMetadataFileWithoutBeingLoaded() {
+        catalog.create("t", Map.of());
+        long snapshot = catalog.append("t");
+
+        sweepAfter(Duration.ofMinutes(5));
+
+        assertThat(catalog.files)
+                .filteredOn(file -> file.endsWith(".metadata.json"))
+                .anyMatch(file -> TableMetadataParser.read(catalog.io, file).snapshot(snapshot) != null);
+    }
+
+    @Test
+    void nothingExpiresUnlessTheTableOrItsNamespaceAsks() {
+        catalog.create("t", Map.of("history.expire.max-snapshot-age-ms", "1"));
+        IntStream.range(0, 5).forEach(_ -> catalog.append("t"));
+        sweepAfter(Duration.ofDays(1));
+        assertThat(catalog.load("t").snapshots()).hasSize(5);
+
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"waybill.expire.enabled\": \"true\"}}");
+        catalog.append("t");
+        sweepAfter(Duration.ofDays(1));
+        assertThat(catalog.load("t").snapshots()).hasSize(1);
+    }
+
+    @Test
+    void expiryDeletesTheCatalogsOwnFilesOnceNoReaderCanNeedThem() {
+        Table table = catalog.create("t", EXPIRING);
+        IntStream.range(0, 200).forEach(_ -> catalog.append("t"));
+        table.refresh();
+        List<String> lists = Lists.transform(Lists.newArrayList(table.snapshots()), Snapshot::manifestListLocation);
+
+        sweepAfter(Duration.ofMinutes(2));
+        assertThat(catalog.load("t").snapshots()).hasSize(1);
+        assertThat(catalog.files).containsAll(lists);
+
+        sweepAfter(Duration.ofHours(2));
+        assertThat(catalog.files).contains(lists.getLast()).doesNotContainAnyElementsOf(lists.subList(0, 199));
+        assertThat(catalog.files).filteredOn(file -> file.contains("/wb-m-")).hasSizeLessThan(200);
+        assertThat(catalog.table("t", "reader").newScan().planFiles())
+                .hasSize(200)
+                .allMatch(task -> catalog.files.contains(task.file().location()));
+    }
+
+    @Test
+    void aTaggedSnapshotStaysReadable() {
+        Table table = catalog.create("t", EXPIRING);
+        List<Long> ids =
+                LongStream.range(0, 60).mapToObj(_ -> catalog.append("t")).toList();
+        table.refresh();
+        table.manageSnapshots().createTag("kept", ids.get(2)).commit();
+
+        sweepAfter(Duration.ofMinutes(2));
+        sweepAfter(Duration.ofHours(2));
+
+        assertThat(catalog.load("t").snapshots()).hasSize(2);
+        assertThat(catalog.table("t", "reader").newScan().useRef("kept").planFiles())
+                .hasSize(3);
+    }
+
+    @Test
+    void aStreamFindsItsLastCommitForADayAndCannotRepeatItAfterwards() {
+        catalog.create("t", EXPIRING);
+        catalog.append("t");
+        Supplier<Reply> epoch = () -> {
+            Map<String, String> marks = Map.of("spark.sql.streaming.queryId", "q", "spark.sql.streaming.epochId", "7");
+            return catalog.send(
+                    Operation.APPEND,
+                    "t",
+                    TestCatalog.appendOf(catalog.newFile(0))
+                            .putPOJO("summary", marks)
+                            .toString());
+        };
+        assertThat(epoch.get().status()).isEqualTo(200);
+        IntStream.range(0, 10).forEach(_ -> catalog.append("t"));
+
+        sweepAfter(Duration.ofHours(23));
+        assertThat(catalog.load("t").snapshots()).hasSize(11);
+
+        sweepAfter(Duration.ofHours(2));
+        assertThat(catalog.load("t").snapshots()).hasSize(1);
+        assertThat(epoch.get().status()).isEqualTo(422);
+    }
+
+    @Test
+    void aPurgeWaitsOutTheDayInWhichTheDropCanBeUndone() {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+        catalog.load("t");
+        Runnable purge = () -> catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "True"));
+
+        purge.run();
+        sweepAfter(Duration.ofHours(23));
+        assertThat(catalog.send(Operation.UNDROP_TABLE, "t", "").status()).isEqualTo(204);
+        assertThat(catalog.table("t", "reader").newScan().planFiles()).hasSize(1);
+
+        purge.run();
+        sweepAfter(Duration.ofHours(26));
+        assertThat(catalog.files).isEmpty();
+        assertThat(catalog.send(Operation.UNDROP_TABLE, "t", "").status()).isEqualTo(404);
+        AtomicInteger rows = new AtomicInteger();
+        catalog.ledger.rows().scan(new byte[] {0}, new byte[] {-1}, (_, _) -> rows.incrementAndGet() > 0);
+        assertThat(rows).as("only the namespace is left").hasValue(1);
+    }
+
+    @Test
+    void aPurgeSparesFilesThatWereRegisteredAgain() {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+        String file = catalog.load("t").metadataFileLocation();
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
+        catalog.send(Operation.REGISTER_TABLE, "", "{\"name\": \"again\", \"metadata-location\": \"" + file + "\"}");
+
+        sweepAfter(Duration.ofHours(26));
+
+        assertThat(catalog.table("again", "reader").newScan().planFiles())
+                .singleElement()
+                .matches(task -> catalog.files.contains(task.file().location()));
+    }
+
+    private void sweepAfter(Duration time) {
+        catalog.advance(time);
+        catalog.owner.sweep(_ -> true);
+    }
+}

@@ -1,0 +1,92 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Headers;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.Test;
+
+/** What catches an engine that restarted and lost its key. */
+class RestartGuardTest {
+    private final TestCatalog catalog = new TestCatalog();
+    private final Table table = catalog.create("t", Map.of());
+    private final DataFile file = catalog.newFile(0);
+
+    @Test
+    void aLiveFileIsRefusedWithItsReceipt() {
+        Reply first = add(file);
+        Reply again = add(file);
+
+        assertThat(again.status()).isEqualTo(422);
+        assertThat(TestCatalog.json(again).get("original")).isEqualTo(TestCatalog.json(first));
+    }
+
+    @Test
+    void aPartialRepeatIsRefusedWithoutAReceipt() {
+        add(file);
+        Reply again = add(file, catalog.newFile(0));
+
+        assertThat(again.status()).isEqualTo(422);
+        assertThat(TestCatalog.text(again)).contains(file.location()).doesNotContain("original");
+    }
+
+    @Test
+    void aCompactedFileIsStillRefused() {
+        add(file);
+        table.refresh();
+        table.newRewrite().deleteFile(file).addFile(catalog.newFile(0)).commit();
+
+        assertThat(add(file).status()).isEqualTo(422);
+    }
+
+    @Test
+    void aFileMayComeBackAfterADeleteOrARollback() {
+        long empty = catalog.append("t");
+        add(file);
+        table.newDelete().deleteFile(file).commit();
+        assertThat(add(file).status()).isEqualTo(200);
+
+        table.refresh();
+        table.manageSnapshots().rollbackTo(empty).commit();
+        assertThat(add(file).status()).isEqualTo(200);
+        assertThat(add(file).status()).isEqualTo(422);
+    }
+
+    @Test
+    void eachBranchMayHaveTheFileOnce() {
+        catalog.append("t");
+        table.refresh();
+        table.manageSnapshots().createBranch("side").commit();
+        add(file);
+        String onSide = TestCatalog.appendOf(file).put("branch", "side").toString();
+
+        assertThat(catalog.send(Operation.APPEND, "t", onSide).status()).isEqualTo(200);
+        assertThat(catalog.send(Operation.APPEND, "t", onSide).status()).isEqualTo(422);
+        assertThat(add(file).status()).isEqualTo(422);
+    }
+
+    @Test
+    void aRepeatedSequenceGetsItsOriginalReceiptEvenWithNewFiles() {
+        Reply one = epoch(1);
+        Reply three = epoch(3);
+
+        assertThat(TestCatalog.json(epoch(3))).isEqualTo(TestCatalog.json(three));
+        assertThat(TestCatalog.json(epoch(1))).isEqualTo(TestCatalog.json(one));
+        assertThat(epoch(1).headers()).containsEntry(Headers.REPLAYED, "true");
+        assertThat(epoch(2).status()).isEqualTo(422);
+        assertThat(catalog.load("t").snapshots()).hasSize(2);
+    }
+
+    private Reply epoch(long sequence) {
+        ObjectNode body = TestCatalog.appendOf(catalog.newFile(0));
+        body.putObject("writer").put("name", "stream").put("sequence", sequence);
+        return catalog.send(Operation.APPEND, "t", body.toString());
+    }
+
+    private Reply add(DataFile... files) {
+        return catalog.send(Operation.APPEND, "t", TestCatalog.appendOf(files).toString());
+    }
+}

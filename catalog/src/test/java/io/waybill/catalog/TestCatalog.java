@@ -1,0 +1,179 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.protocol.Keys;
+import io.waybill.tables.state.MetadataFiles;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Two nodes' catalogs over one ledger and one blob store in memory, with a clock that a test can move. */
+final class TestCatalog {
+    static final Namespace NAMESPACE = Namespace.of("db");
+    static final Schema SCHEMA = new Schema(
+            Types.NestedField.required(1, "id", Types.LongType.get()),
+            Types.NestedField.required(2, "part", Types.IntegerType.get()));
+    static final PartitionSpec SPEC =
+            PartitionSpec.builderFor(SCHEMA).identity("part").build();
+
+    final String warehouse = "s3://warehouse/" + UUID.randomUUID();
+    final Set<String> files = ConcurrentHashMap.newKeySet();
+    final InMemoryFileIO io = new InMemoryFileIO() {
+        @Override
+        public OutputFile newOutputFile(String location) {
+            files.add(location);
+            return super.newOutputFile(location);
+        }
+
+        @Override
+        public void deleteFile(String location) {
+            files.remove(location);
+            super.deleteFile(location);
+        }
+    };
+
+    private final AtomicLong clockShift = new AtomicLong();
+    final Ledger ledger = new MemoryLedger(() -> System.currentTimeMillis() + clockShift.get());
+    final Catalog owner = newNode();
+    final Catalog other = newNode();
+
+    TestCatalog() {
+        send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
+    }
+
+    /** A node with nothing in its caches. */
+    Catalog newNode() {
+        Settings settings = new Settings(List.of(warehouse), true, 64 << 20, 1000);
+        return new Catalog(ledger, io, settings, Platform.system(), request -> owner().handle(request));
+    }
+
+    private Catalog owner() {
+        return owner;
+    }
+
+    void advance(Duration time) {
+        clockShift.addAndGet(time.toMillis());
+    }
+
+    String newKey() {
+        return Keys.mint(ledger.now(), ThreadLocalRandom.current()).toString();
+    }
+
+    Caller caller(String client, @Nullable String key, @Nullable Boolean rebase) {
+        return new Caller("", client, key, UUID.fromString(newKey()), rebase);
+    }
+
+    Request request(Operation operation, String name, String body, Caller caller) {
+        return new Request(operation, NAMESPACE, name, Map.of(), body.getBytes(UTF_8), caller);
+    }
+
+    /** As a client that nobody has seen before, so that it is owed no turn. */
+    Request request(Operation operation, String name, String body) {
+        return request(operation, name, body, caller(newKey(), newKey(), null));
+    }
+
+    Reply send(Operation operation, String name, String body) {
+        return owner.handle(request(operation, name, body));
+    }
+
+    Reply get(Catalog node, Operation operation, String name, Map<String, String> parameters) {
+        return node.handle(
+                new Request(operation, NAMESPACE, name, parameters, new byte[0], caller(newKey(), null, null)));
+    }
+
+    Table create(String name, Map<String, String> properties) {
+        ObjectNode body = JsonUtil.mapper().createObjectNode().put("name", name).putPOJO("properties", properties);
+        body.set("schema", json(SchemaParser.toJson(SCHEMA)));
+        body.set("partition-spec", json(PartitionSpecParser.toJson(SPEC)));
+        Reply reply = send(Operation.CREATE_TABLE, "", body.toString());
+        assertThat(reply.status()).as(text(reply)).isEqualTo(200);
+        return table(name, "creator");
+    }
+
+    /** The table as Iceberg's library sees it. */
+    Table table(String name, String client) {
+        return new BaseTable(new TestOperations(this, name, client), name);
+    }
+
+    TableMetadata load(String name) {
+        return metadata(get(owner, Operation.LOAD_TABLE, name, Map.of()));
+    }
+
+    DataFile newFile(int partition) {
+        return DataFiles.builder(SPEC)
+                .withPath(touch())
+                .withPartitionPath("part=" + partition)
+                .withFileSizeInBytes(1)
+                .withRecordCount(10)
+                .build();
+    }
+
+    String touch() {
+        String path = warehouse + "/data/" + UUID.randomUUID() + ".parquet";
+        files.add(path);
+        io.addFile(path, new byte[1]);
+        return path;
+    }
+
+    static ObjectNode appendOf(DataFile... files) {
+        ObjectNode body = JsonUtil.mapper().createObjectNode();
+        ArrayNode list = body.putArray("data-files");
+        Stream.of(files).forEach(file -> list.add(json(ContentFileParser.toJson(file, SPEC))));
+        return body;
+    }
+
+    /** Appends one new file through the append endpoint, and returns the snapshot's id. */
+    long append(String name) {
+        Reply reply = send(Operation.APPEND, name, appendOf(newFile(0)).toString());
+        assertThat(reply.status()).as(text(reply)).isEqualTo(200);
+        return json(reply).get("snapshot-id").asLong();
+    }
+
+    static TableMetadata metadata(Reply reply) {
+        assertThat(reply.status()).as(() -> text(reply)).isEqualTo(200);
+        JsonNode json = json(reply);
+        return TableMetadataParser.fromJson(json.get("metadata-location").asText(), json.get("metadata"));
+    }
+
+    static JsonNode json(Reply reply) {
+        return json(text(reply));
+    }
+
+    static JsonNode json(String text) {
+        return JsonUtil.parse(text, node -> node);
+    }
+
+    static String text(Reply reply) {
+        return new String(MetadataFiles.text("the reply", reply.body()), UTF_8);
+    }
+}
