@@ -2,7 +2,7 @@ package io.waybill.harness.bench;
 
 import io.waybill.cli.Failure;
 import io.waybill.harness.bench.log.RunFolder;
-import io.waybill.harness.bench.report.Outage;
+import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Run;
@@ -98,27 +98,27 @@ public final class BenchCommand implements Callable<Integer> {
             if (!uris.isEmpty()) {
                 Run run = preparation.on(uris, properties);
                 scratch.onClose(() -> Warehouse.endDelay(run));
-                return drive(run, folder, _ -> List.of());
+                return drive(run, folder, _ -> ClusterRecord.NONE);
             }
             Run run = own.start(scratch, preparation, properties);
-            return drive(run, folder, clock -> own.injectFaults(run, clock));
+            return drive(run, folder, clock -> own.accompany(run, clock));
         }
     }
 
-    private int drive(Run run, RunFolder folder, Function<RunClock, List<Outage>> faults)
+    private int drive(Run run, RunFolder folder, Function<RunClock, ClusterRecord> companion)
             throws IOException, InterruptedException {
         Workload workload = run.workload();
         int count = processes > 0 ? processes : (int) Math.clamp(workload.peakRate() / 8000, 2, 16);
         folder.save(run);
         Console.say("Starting %,d workers in %d processes, for %.0f s"
                 .formatted(workload.workerCount(), count, workload.durationSeconds()));
-        CompletableFuture<List<Outage>> outages;
+        CompletableFuture<ClusterRecord> cluster;
         try (Workers workers = new Workers(folder, count, workerOptions)) {
             RunClock clock = workers.start();
-            outages = CompletableFuture.supplyAsync(() -> faults.apply(clock), Thread::startVirtualThread);
+            cluster = CompletableFuture.supplyAsync(() -> companion.apply(clock), Thread::startVirtualThread);
             workers.watch(clock, Console::say);
         }
-        return verdict.deliver(folder, outages.join(), LOCAL_SKEW);
+        return verdict.deliver(folder, cluster.join(), LOCAL_SKEW);
     }
 
     private Path validate() {

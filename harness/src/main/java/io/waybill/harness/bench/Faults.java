@@ -9,6 +9,7 @@ import io.waybill.harness.bench.report.Outage;
 import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.Fault;
 import io.waybill.harness.faults.node.Switches;
 import io.waybill.protocol.Ownership;
@@ -21,10 +22,11 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
     /** The victim is chosen this much ahead, so that asking for the leader does not make the fault late. */
     private static final long LOOK_AHEAD_MICROS = 200_000;
 
-    List<Outage> inject(List<Fault> faults, RunClock clock, double endSeconds) {
+    List<Outage> inject(Workload workload, RunClock clock) {
+        double endSeconds = workload.durationSeconds();
         List<String> ids = cluster.nodes().stream().map(LocalService::id).toList();
         List<Outage> outages = new ArrayList<>();
-        for (Fault fault : faults) {
+        for (Fault fault : workload.faults()) {
             clock.sleepUntil(micros(fault.atSeconds()) - LOOK_AHEAD_MICROS);
             LocalService victim = victim(fault.target(), ids);
             clock.sleepUntil(micros(fault.atSeconds()));

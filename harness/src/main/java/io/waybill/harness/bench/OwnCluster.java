@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
+import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.report.Outage;
 import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.worker.RunClock;
@@ -19,6 +20,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -67,11 +70,16 @@ final class OwnCluster {
         return run;
     }
 
-    /** Returns once the run is over and the cluster has a leader. */
-    List<Outage> injectFaults(Run run, RunClock clock) {
-        Workload workload = run.workload();
-        return new Faults(requireNonNull(cluster), run.layout(), Console::say)
-                .inject(workload.faults(), clock, workload.durationSeconds());
+    /** Injects the faults and meters the processes. Returns once the run is over and the cluster has a leader. */
+    ClusterRecord accompany(Run run, RunClock clock) {
+        LocalCluster running = requireNonNull(cluster);
+        Map<String, LongSupplier> pids =
+                new HashMap<>(Map.of("blob", running.blob().process()::pid));
+        running.nodes().forEach(node -> pids.put(node.id(), node.process()::pid));
+        var cores = CompletableFuture.supplyAsync(
+                () -> CpuMeter.measure(pids, run.workload(), clock), Thread::startVirtualThread);
+        List<Outage> outages = new Faults(running, run.layout(), Console::say).inject(run.workload(), clock);
+        return new ClusterRecord(outages, cores.join());
     }
 
     /** Production nodes, unless a partition needs the harness's. */

@@ -1,10 +1,10 @@
 package io.waybill.harness.bench;
 
 import io.waybill.harness.bench.log.RunFolder;
+import io.waybill.harness.bench.report.ClusterRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +29,6 @@ final class ReportCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         verdict.requireWritable();
-        return verdict.deliver(new RunFolder(path), List.of(), Duration.ofMillis(skewMillis));
+        return verdict.deliver(new RunFolder(path), ClusterRecord.NONE, Duration.ofMillis(skewMillis));
     }
 }

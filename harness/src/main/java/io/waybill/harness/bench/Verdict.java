@@ -3,8 +3,8 @@ package io.waybill.harness.bench;
 import io.waybill.cli.Failure;
 import io.waybill.harness.bench.check.PromiseCheck;
 import io.waybill.harness.bench.log.RunFolder;
+import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.report.Html;
-import io.waybill.harness.bench.report.Outage;
 import io.waybill.harness.bench.report.Report;
 import io.waybill.harness.bench.report.Reporter;
 import io.waybill.harness.bench.report.Text;
@@ -14,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,11 +39,11 @@ final class Verdict {
     }
 
     /** Returns the exit status: 0 only if every promise held. */
-    int deliver(RunFolder folder, List<Outage> outages, Duration skew) throws IOException {
+    int deliver(RunFolder folder, ClusterRecord cluster, Duration skew) throws IOException {
         int shards = folder.summaries().size();
         Warehouse.endDelay(folder.run());
         Console.say("Checking every table against the logs of " + shards + " worker processes");
-        Report report = Reporter.report(folder, outages, PromiseCheck.run(folder, skew));
+        Report report = Reporter.report(folder, cluster, PromiseCheck.run(folder, skew));
         Console.say("Checked");
         System.out.print("\n" + Text.of(report));
         if (json != null) {

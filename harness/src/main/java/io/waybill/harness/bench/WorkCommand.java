@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -54,8 +56,9 @@ final class WorkCommand implements Callable<Integer> {
             Instant start = awaitStart(folder);
             RunClock clock = RunClock.startingAt(start);
             Shard shard = new Shard(run, crew, clock, log);
-            clock.sleepUntil(0);
-            Duration cpuBefore = cpu();
+            var cores = CompletableFuture.supplyAsync(
+                    () -> CpuMeter.measure(Map.of("", ProcessHandle.current()::pid), run.workload(), clock),
+                    Thread::startVirtualThread);
             Thread running = Thread.ofPlatform().daemon().start(shard);
             while (!running.join(POST_EVERY)) {
                 folder.post(number, shard.progress());
@@ -64,7 +67,7 @@ final class WorkCommand implements Callable<Integer> {
                     run.namespace(),
                     shards,
                     start.toEpochMilli(),
-                    cpu().minus(cpuBefore).toMillis() / 1e3,
+                    cores.join().getOrDefault("", 0.0),
                     shard.breaches().list(),
                     shard.errors().list());
         }
@@ -81,9 +84,5 @@ final class WorkCommand implements Callable<Integer> {
             Thread.sleep(POST_EVERY);
         }
         return startAt != null ? startAt : folder.start().orElseThrow();
-    }
-
-    private static Duration cpu() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 }

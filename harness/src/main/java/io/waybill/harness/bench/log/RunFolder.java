@@ -23,7 +23,7 @@ public record RunFolder(Path path) {
             String namespace,
             int shards,
             long startMillis,
-            double cpuSeconds,
+            double cores,
             List<Finding> breaches,
             List<Finding> errors) {}
 

@@ -30,6 +30,7 @@ public record Report(
         List<Finding> breaches,
         List<Finding> errors,
         Generator generator,
+        Map<String, Double> clusterCpuCores,
         List<String> notes,
         double warmupS,
         List<Timeline.Point> timeline) {

@@ -60,10 +60,10 @@ public final class Reporter {
     }
 
     /** @param breaches those that the final check found */
-    public static Report report(RunFolder folder, List<Outage> outages, Findings breaches) {
-        Reporter reporter = new Reporter(folder.run(), outages);
+    public static Report report(RunFolder folder, ClusterRecord cluster, Findings breaches) {
+        Reporter reporter = new Reporter(folder.run(), cluster.outages());
         folder.forEachEvent((event, _) -> reporter.add(event));
-        return reporter.report(folder.summaries(), breaches);
+        return reporter.report(folder.summaries(), cluster, breaches);
     }
 
     private void add(Event event) {
@@ -100,12 +100,12 @@ public final class Reporter {
         }
     }
 
-    private Report report(List<Summary> shards, Findings breaches) {
+    private Report report(List<Summary> shards, ClusterRecord cluster, Findings breaches) {
         Findings errors = new Findings();
         shards.forEach(shard -> shard.breaches().forEach(breaches::add));
         shards.forEach(shard -> shard.errors().forEach(errors::add));
         List<FaultRow> faults = outages.stream().map(this::row).toList();
-        double cores = shards.stream().mapToDouble(Summary::cpuSeconds).sum() / workload.durationSeconds();
+        double cores = shards.stream().mapToDouble(Summary::cores).sum();
         Map<String, Figures> bySet = new LinkedHashMap<>();
         IntStream.range(0, sets.size())
                 .forEach(set ->
@@ -127,6 +127,7 @@ public final class Reporter {
                 breaches.list(),
                 errors.list(),
                 new Generator(shards.size(), cores, startLag.percentile(99)),
+                cluster.cores(),
                 notes(),
                 workload.warmupSeconds(),
                 timeline.points());

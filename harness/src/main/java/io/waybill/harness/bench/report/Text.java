@@ -2,6 +2,8 @@ package io.waybill.harness.bench.report;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Joiner;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.FormatMethod;
 import io.waybill.harness.bench.log.Findings.Finding;
 import io.waybill.harness.bench.report.Latencies.Spread;
@@ -102,6 +104,13 @@ public final class Text {
         line(
                 "The generator used %.1f cores in %d processes, and started operations within %s ms at p99.",
                 generator.cpuCores(), generator.processes(), number(generator.startLagP99Ms()));
+        if (!report.clusterCpuCores().isEmpty()) {
+            line(
+                    "Cores used by the cluster: %s.",
+                    Joiner.on(", ")
+                            .withKeyValueSeparator(" ")
+                            .join(Maps.transformValues(report.clusterCpuCores(), Text::number)));
+        }
         report.notes().forEach(note -> line("Note: %s", note));
         report.errors().forEach(error -> finding("Failed, and counted as given up", error));
         report.breaches().forEach(breach -> finding("BROKEN", breach));
