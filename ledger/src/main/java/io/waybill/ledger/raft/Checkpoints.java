@@ -63,7 +63,7 @@ final class Checkpoints {
         BootstrapOptions options = new BootstrapOptions();
         options.setGroupId(Engine.GROUP);
         options.setGroupConf(node.getInitialConf());
-        options.setLastLogIndex(1);
+        options.setLastLogIndex(2); // past its own first entry, or JRaft would keep that in the log
         options.setLogUri(node.getLogUri());
         options.setRaftMetaUri(node.getRaftMetaUri());
         options.setSnapshotUri(node.getSnapshotUri());

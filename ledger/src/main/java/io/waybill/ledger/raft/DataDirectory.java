@@ -10,10 +10,12 @@ import com.alipay.sofa.jraft.util.Utils;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Properties;
 
 /**
@@ -22,7 +24,7 @@ import java.util.Properties;
  * <p>A sealed directory has, at some time, held everything that its node had acknowledged. The seal names the inode and
  * the birth time of a file in it, so a copy of the directory is not sealed.
  */
-final class DataDirectory {
+final class DataDirectory implements AutoCloseable {
     /** The cluster of a node that has not found one yet. */
     static final long NONE = 0;
 
@@ -30,23 +32,36 @@ final class DataDirectory {
 
     private final Path root;
     private final Member self;
+    private final FileChannel lock;
     private volatile long cluster;
     private volatile boolean sealed;
     private boolean copy;
 
-    DataDirectory(Path root, Member self) {
+    private DataDirectory(Path root, Member self) {
         this.root = root;
         this.self = self;
         try {
             Files.createDirectories(root);
-            if (!Files.exists(anchor())) {
-                Files.createFile(anchor());
-            }
-            if (Files.exists(identity())) {
-                load();
-            }
+            lock = FileChannel.open(anchor(), CREATE, WRITE);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot use the data directory " + root + ": " + e, e);
+            throw failure(e);
+        }
+    }
+
+    static DataDirectory open(Path root, Member self) {
+        DataDirectory directory = new DataDirectory(root, self);
+        try {
+            checkState(directory.lock.tryLock() != null, "%s is in use by another process", root);
+            if (Files.exists(directory.identity())) {
+                directory.load();
+            }
+            return directory;
+        } catch (IOException e) {
+            directory.close();
+            throw directory.failure(e);
+        } catch (RuntimeException e) {
+            directory.close();
+            throw e;
         }
     }
 
@@ -74,9 +89,26 @@ final class DataDirectory {
         return sealed;
     }
 
-    /** Whether the directory was sealed somewhere else. */
+    /** Whether the directory was sealed somewhere else, and not yet here. */
     boolean isCopy() {
-        return copy;
+        return copy && !sealed;
+    }
+
+    /** Moves the store and the log out of the way, so that the node starts empty, in the same cluster. */
+    Path setAside() {
+        try {
+            Path aside = Files.createTempDirectory(root, "damaged-");
+            for (Path part : List.of(store(), raft())) {
+                if (Files.exists(part)) {
+                    Files.move(part, aside.resolve(part.getFileName()));
+                }
+            }
+            copy = false;
+            save(cluster, false);
+            return aside;
+        } catch (IOException e) {
+            throw failure(e);
+        }
     }
 
     void join(long id) {
@@ -86,6 +118,15 @@ final class DataDirectory {
     void seal(boolean value) {
         if (value != sealed) {
             save(cluster, value);
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            lock.close();
+        } catch (IOException e) {
+            throw failure(e);
         }
     }
 
@@ -113,7 +154,7 @@ final class DataDirectory {
             Path next = Files.writeString(root.resolve("identity.next"), text, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
             Utils.atomicMoveFile(next.toFile(), identity().toFile(), true);
         } catch (IOException e) {
-            throw new UncheckedIOException("Cannot write " + identity() + ": " + e, e);
+            throw failure(e);
         }
         cluster = id;
         sealed = withSeal;
@@ -121,6 +162,10 @@ final class DataDirectory {
 
     private String fingerprint() throws IOException {
         return Files.getAttribute(anchor(), "unix:ino") + "/" + Files.getAttribute(anchor(), "creationTime");
+    }
+
+    private UncheckedIOException failure(IOException cause) {
+        return new UncheckedIOException("Cannot use the data directory " + root + ": " + cause, cause);
     }
 
     private Path identity() {

@@ -123,6 +123,7 @@ final class DiskGuard {
     private synchronized void admit(LogId longest, List<Profile> witnesses) {
         LogId known = floor;
         if (known == null) {
+            engine.assumeVoters(voters);
             engine.spendVote(witnesses.stream().mapToLong(Profile::term).max().orElse(0));
             doubt("Its disk is %s, and it is catching up".formatted(condition()));
         }

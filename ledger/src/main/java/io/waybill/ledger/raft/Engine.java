@@ -22,6 +22,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.UnavailableException;
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SynchronousQueue;
@@ -146,6 +147,13 @@ final class Engine implements AutoCloseable {
             }
         });
         return index;
+    }
+
+    /** Tells a node with an empty log who votes, since JRaft refuses candidates that it has not heard of. */
+    void assumeVoters(List<Member> voters) {
+        if (lastEntry().getIndex() == 0) {
+            node.resetPeers(Peers.configuration(voters));
+        }
     }
 
     /** Moves on to a term, if it is not past it, and durably uses up the vote that it may have cast there before. */

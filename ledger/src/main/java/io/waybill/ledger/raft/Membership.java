@@ -8,7 +8,6 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 
@@ -18,6 +17,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Membership {
     private static final Duration PAUSE = Duration.ofMillis(20);
+    private static final Duration HANDOVER = Duration.ofSeconds(3);
 
     private final RaftConfig config;
     private final Engine engine;
@@ -71,15 +71,19 @@ public final class Membership {
         await(() -> member.equals(leadership.leaderInTouch()), id + " has not taken over");
     }
 
-    /** If this node leads, passes that to the voter that is furthest on. */
+    /** If this node leads, passes that to the voter that is furthest on, and waits a moment for it to take over. */
     void handOver() {
-        if (leadership.termLed() != 0) {
-            Survey.take(network, engine.roster().voters()).profiles().entrySet().stream()
-                    .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self))
-                    .max(comparing(voter -> voter.getValue().lastEntry()))
-                    .map(Map.Entry::getKey)
-                    .ifPresent(heir -> moveLeader(heir.id()));
+        if (leadership.termLed() == 0) {
+            return;
         }
+        long term = leadership.term();
+        Survey.take(network, engine.roster().voters()).profiles().entrySet().stream()
+                .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self))
+                .max(comparing(voter -> voter.getValue().lastEntry()))
+                .filter(heir -> engine.node()
+                        .transferLeadershipTo(Peers.peer(heir.getKey()))
+                        .isOk())
+                .ifPresent(_ -> happensWithin(HANDOVER, () -> leadership.term() > term));
     }
 
     private Member member(String id) {
@@ -124,13 +128,20 @@ public final class Membership {
     }
 
     private void await(BooleanSupplier done, String otherwise) {
-        long deadline = deadline();
+        if (!happensWithin(config.patience, done)) {
+            throw new UnavailableException(otherwise + " within " + config.patience.toSeconds() + " s");
+        }
+    }
+
+    private static boolean happensWithin(Duration limit, BooleanSupplier done) {
+        long start = System.nanoTime();
         while (!done.getAsBoolean()) {
-            if (System.nanoTime() - deadline > 0) {
-                throw new UnavailableException(otherwise + " within " + config.patience.toSeconds() + " s");
+            if (System.nanoTime() - start > limit.toNanos()) {
+                return false;
             }
             sleepUninterruptibly(PAUSE);
         }
+        return true;
     }
 
     private long deadline() {

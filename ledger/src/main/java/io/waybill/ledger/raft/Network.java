@@ -15,9 +15,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Topic.Lane;
@@ -28,7 +26,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** This node's connections to the others. Nothing here blocks its caller, whatever state a peer is in. */
@@ -39,17 +36,15 @@ final class Network implements AutoCloseable {
 
     private final RaftConfig config;
     private final LongSupplier cluster;
-    private final @Nullable SslContext clientTls;
-    private final @Nullable SslContext serverTls;
+    private final Security security;
     private final EventLoopGroup loops;
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong(Frame.NO_REPLY);
 
-    Network(RaftConfig config, LongSupplier cluster) {
+    Network(RaftConfig config, Security security, LongSupplier cluster) {
         this.config = config;
         this.cluster = cluster;
-        this.clientTls = config.tls == null ? null : tls(config.tls, false);
-        this.serverTls = config.tls == null ? null : tls(config.tls, true);
+        this.security = security;
         this.loops = new MultiThreadIoEventLoopGroup(
                 4, new DefaultThreadFactory("raft-network", true), NioIoHandler.newFactory());
     }
@@ -60,7 +55,7 @@ final class Network implements AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(pipeline(serverTls, config.self, dispatcher))
+                .childHandler(pipeline(security.server(), config.self, dispatcher))
                 .bind(config.self.host(), config.self.raftPort())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -142,7 +137,7 @@ final class Network implements AutoCloseable {
                 .group(loops)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 1000)
-                .handler(pipeline(clientTls, peer, handler))
+                .handler(pipeline(security.client(), peer, handler))
                 .connect(peer.host(), peer.raftPort());
     }
 
@@ -157,18 +152,5 @@ final class Network implements AutoCloseable {
                 channel.pipeline().addLast(handler);
             }
         };
-    }
-
-    private static SslContext tls(RaftConfig.Tls files, boolean server) {
-        var chain = files.certificateChain().toFile();
-        var key = files.privateKey().toFile();
-        try {
-            SslContextBuilder builder = server
-                    ? SslContextBuilder.forServer(chain, key).clientAuth(ClientAuth.REQUIRE)
-                    : SslContextBuilder.forClient().keyManager(chain, key);
-            return builder.trustManager(files.authority().toFile()).build();
-        } catch (SSLException | IllegalArgumentException e) {
-            throw new IllegalStateException("Cannot set up TLS between nodes: " + e.getMessage(), e);
-        }
     }
 }

@@ -19,25 +19,33 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's ledger, replicated with Raft. Any node takes any call, whether or not it leads or votes. */
 public final class RaftLedger implements Ledger, AutoCloseable {
-    private final Store store;
-    private final Replication replication;
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLedger.class);
 
-    private RaftLedger(Store store, Replication replication) {
-        this.store = store;
+    private final DataDirectory directory;
+    private final Replication replication;
+    private final Store store;
+
+    private RaftLedger(DataDirectory directory, Replication replication) {
+        this.directory = directory;
         this.replication = replication;
+        this.store = replication.store;
     }
 
     /** Opens the node's data and starts to look for its cluster. Calls made meanwhile wait, as through an election. */
     public static RaftLedger open(RaftConfig config) {
-        DataDirectory directory = new DataDirectory(config.directory, config.self);
-        Store store = Store.open(directory.store());
+        Security security = Security.of(config.tls);
+        DataDirectory directory = DataDirectory.open(config.directory, config.self);
         try {
-            return new RaftLedger(store, Replication.start(config, directory, store));
+            Replication replication = load(config, directory, security);
+            replication.start();
+            return new RaftLedger(directory, replication);
         } catch (RuntimeException e) {
-            store.close();
+            directory.close();
             throw e;
         }
     }
@@ -48,13 +56,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
      */
     public static void restore(Path backup, RaftConfig config) {
         checkArgument(config.founders.contains(config.self), "Restore on one of the members, not on %s", config.self);
-        DataDirectory directory = new DataDirectory(config.directory, config.self);
-        checkState(
-                directory.cluster() == DataDirectory.NONE && !Files.exists(directory.raft()),
-                "%s is in use by a node. Restore into an empty directory",
-                config.directory);
-        Store.restore(backup, directory.store(), config.clock.millis());
-        directory.join(DataDirectory.newCluster());
+        try (DataDirectory directory = DataDirectory.open(config.directory, config.self)) {
+            checkState(
+                    directory.cluster() == DataDirectory.NONE && !Files.exists(directory.raft()),
+                    "%s has been used by a node. Restore into an empty directory",
+                    config.directory);
+            Store.restore(backup, directory.store(), config.clock.millis());
+            directory.join(DataDirectory.newCluster());
+        }
     }
 
     @Override
@@ -108,23 +117,38 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     /** Saves everything decided before the call, at one log position, into a new directory. Commits go on meanwhile. */
-    public void backup(Path directory) {
-        checkArgument(!Files.exists(directory), "%s already exists", directory);
+    public void backup(Path target) {
+        checkArgument(!Files.exists(target), "%s already exists", target);
         await(sync());
-        store.checkpoint(directory);
+        store.checkpoint(target);
     }
 
     /** Hands over leadership, if this node has it, and stops. */
     @Override
     public void close() {
-        replication.handOver();
+        if (status().ready()) {
+            replication.membership.handOver();
+        }
         crash();
     }
 
     /** Stops with no word to the other nodes. */
     void crash() {
         replication.close();
-        store.close();
+        directory.close();
+    }
+
+    /** A copy taken from a running node may be torn. It is trusted for nothing, so the node can do without it. */
+    private static Replication load(RaftConfig config, DataDirectory directory, Security security) {
+        try {
+            return Replication.load(config, directory, security);
+        } catch (RuntimeException e) {
+            if (!directory.isCopy() || config.founders.size() == 1) {
+                throw e;
+            }
+            LOG.warn("Starting empty, because this copy of the data, now in {}, is damaged", directory.setAside(), e);
+            return Replication.load(config, directory, security);
+        }
     }
 
     private static void await(CompletableFuture<?> future) {

@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Utils;
-import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,6 +27,7 @@ final class Replication implements AutoCloseable {
     private static final Duration PULSE = Duration.ofMillis(25);
     private static final long MAX_LAG_ENTRIES = 5000;
 
+    final Store store;
     final Proposer proposer;
     final Reads reads;
     final Digests digests;
@@ -35,7 +35,6 @@ final class Replication implements AutoCloseable {
 
     private final RaftConfig config;
     private final DataDirectory directory;
-    private final Store store;
     private final Network network;
     private final Engine engine;
     private final Leadership leadership;
@@ -50,11 +49,11 @@ final class Replication implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean started;
 
-    private Replication(RaftConfig config, DataDirectory directory, Store store) {
+    private Replication(RaftConfig config, DataDirectory directory, Security security) {
         this.config = config;
         this.directory = directory;
-        this.store = store;
-        network = new Network(config, directory::cluster);
+        store = Store.open(directory.store());
+        network = new Network(config, security, directory::cluster);
         engine = new Engine(config);
         leadership = new Leadership(config);
         sequencer = new Sequencer(config.self, engine, network, leadership, clock);
@@ -67,17 +66,15 @@ final class Replication implements AutoCloseable {
         membership = new Membership(config, engine, network, leadership);
     }
 
-    static Replication start(RaftConfig config, DataDirectory directory, Store store) {
-        Replication replication = new Replication(config, directory, store);
-        try {
-            replication.startEngine();
-            replication.startTalking();
-            return replication;
-        } catch (RuntimeException e) {
-            String halted = replication.stopped.get();
-            replication.close();
-            throw halted == null ? e : new IllegalStateException(halted, e);
-        }
+    /** Opens the store and the log. */
+    static Replication load(RaftConfig config, DataDirectory directory, Security security) {
+        Replication replication = new Replication(config, directory, security);
+        replication.closeIfFails(replication::startEngine);
+        return replication;
+    }
+
+    void start() {
+        closeIfFails(this::startTalking);
     }
 
     RaftStatus status() {
@@ -92,22 +89,24 @@ final class Replication implements AutoCloseable {
                 problem());
     }
 
-    void handOver() {
-        try {
-            if (stopped.get() == null) {
-                membership.handOver();
-            }
-        } catch (IllegalArgumentException | UnavailableException e) {
-            LOG.warn("Node {} stops without handing over: {}", config.self.id(), e.getMessage());
-        }
-    }
-
     @Override
     public void close() {
         stop("This node is stopping");
         if (!closed.getAndSet(true)) {
             network.close();
             engine.close();
+            store.close();
+        }
+    }
+
+    private void closeIfFails(Runnable step) {
+        try {
+            step.run();
+            checkState(stopped.get() == null);
+        } catch (RuntimeException e) {
+            String halted = stopped.get();
+            close();
+            throw halted == null ? e : new IllegalStateException(halted, e);
         }
     }
 
@@ -150,7 +149,6 @@ final class Replication implements AutoCloseable {
         digests.serve(dispatcher);
         lookout.serve(dispatcher, () -> problem() == null);
         network.listen(dispatcher);
-        checkState(stopped.get() == null);
         started = true;
         every(Duration.ofMillis(100), lookout::look);
         every(Duration.ofMillis(100), upkeep::tend);

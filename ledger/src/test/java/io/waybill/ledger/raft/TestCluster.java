@@ -166,6 +166,10 @@ final class TestCluster implements AutoCloseable {
         blocked.add(List.of(from, to));
     }
 
+    void unblock(String one, String other) {
+        blocked.removeAll(List.of(List.of(one, other), List.of(other, one)));
+    }
+
     void isolate(String id) {
         members.keySet().forEach(other -> {
             block(id, other);

@@ -1,0 +1,178 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.copy;
+import static io.waybill.ledger.raft.TestCluster.delete;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import io.waybill.ledger.Unpacker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskGuardTest {
+    enum Loss {
+        EMPTY,
+        /** Put back file by file, as from a backup. Caught with no mark at all. */
+        COPY,
+        /** Rolled back in place, as from a snapshot of the volume. Only a mark shows it. */
+        ROLLBACK
+    }
+
+    @TempDir
+    Path root;
+
+    private TestCluster cluster;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aForgetfulNodeAndALaggingOneDoNotGoOnWithoutTheThird(Loss loss) throws IOException {
+        cluster = new TestCluster(root, 3).startAll();
+        forgetWhatOnlyTwoAcknowledged(loss);
+
+        assertNoLeader();
+        assertThat(cluster.node("n2").status().problem()).contains("waits", "n1");
+        cluster.heal();
+        cluster.awaitReady();
+        assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "acknowledged"));
+        cluster.assertReplicasAgree();
+    }
+
+    @Test
+    void withoutTheGuardTheSameStepsLoseACommit() throws IOException {
+        cluster = new TestCluster(root, 3).startAll();
+        cluster.tuning = RaftConfig::withoutDiskGuard;
+        forgetWhatOnlyTwoAcknowledged(Loss.COPY);
+
+        assertThat(cluster.has("n3", "acknowledged")).isFalse();
+    }
+
+    @Test
+    void twoIntactNodesResumeWhileTheThirdIsGone() {
+        cluster = new TestCluster(root, 3).startAll();
+        cluster.crash("n3");
+        cluster.write("n1", "acknowledged");
+        cluster.crash("n1", "n2");
+        cluster.start("n3");
+        cluster.start("n2");
+
+        assertThat(cluster.has("n3", "acknowledged")).isTrue();
+        cluster.write("n3", "later");
+    }
+
+    @Test
+    void allThreeResumeWhileTheMarkStoreIsDown() {
+        cluster = new TestCluster(root, 3).startAll();
+        cluster.write("n1", "acknowledged");
+        cluster.crash("n1", "n2", "n3");
+        cluster.marks.down = true;
+
+        assertThat(cluster.startAll().has("n2", "acknowledged")).isTrue();
+    }
+
+    @Test
+    void twoEmptyNodesDoNotBeginANewClusterAndCatchUpFromTheThird() throws IOException {
+        cluster = new TestCluster(root, 3).startAll();
+        cluster.write("n3", "acknowledged");
+        cluster.crash("n1", "n2");
+        cluster.isolate("n3");
+        for (String id : List.of("n1", "n2")) {
+            delete(cluster.directory(id));
+            cluster.start(id);
+        }
+
+        assertNoLeader();
+        cluster.heal();
+        assertThat(cluster.has("n1", "acknowledged")).isTrue();
+    }
+
+    @Test
+    void aClusterWhoseDisksAreAllOldRefusesToServe() throws IOException {
+        cluster = new TestCluster(root, 1).startAll();
+        cluster.crash("n1");
+        copy(cluster.directory("n1"), root.resolve("old"));
+        cluster.startAll().write("n1", "acknowledged");
+        awaitMarkOf("n1");
+        cluster.crash("n1");
+        delete(cluster.directory("n1"));
+        copy(root.resolve("old"), cluster.directory("n1"));
+        RaftLedger node = cluster.start("n1");
+
+        await().untilAsserted(() -> assertThat(node.status().problem()).contains("restore a backup"));
+    }
+
+    @Test
+    void aTornCopyIsSetAsideAndTheNodeCatchesUp() throws IOException {
+        cluster = new TestCluster(root, 3).startAll();
+        cluster.write("n1", "acknowledged");
+        cluster.crash("n2");
+        copy(cluster.directory("n2"), root.resolve("old"));
+        delete(cluster.directory("n2"));
+        copy(root.resolve("old"), cluster.directory("n2"));
+        for (Path file : MoreFiles.listFiles(cluster.directory("n2").resolve("raft/log"))) {
+            if (file.toString().contains("MANIFEST")) {
+                Files.delete(file);
+            }
+        }
+        cluster.start("n2");
+
+        assertThat(cluster.has("n2", "acknowledged")).isTrue();
+    }
+
+    /** n1 and n2 acknowledge while n3 is cut off. Then n1 is cut off, and n2 returns with less than it had. */
+    private void forgetWhatOnlyTwoAcknowledged(Loss loss) throws IOException {
+        Path disk = cluster.directory("n2");
+        Path old = root.resolve("old");
+        cluster.stop("n2");
+        copy(disk, old);
+        cluster.start("n2");
+        cluster.awaitReady().isolate("n3");
+        cluster.write("n2", "acknowledged");
+        if (loss == Loss.ROLLBACK) {
+            awaitMarkOf("n2");
+        }
+        cluster.crash("n2");
+        cluster.isolate("n1");
+        cluster.unblock("n2", "n3");
+        if (loss == Loss.ROLLBACK) {
+            for (String part : List.of("raft", "store")) {
+                delete(disk.resolve(part));
+                copy(old.resolve(part), disk.resolve(part));
+            }
+        } else {
+            cluster.marks.stored.clear();
+            delete(disk);
+        }
+        if (loss == Loss.COPY) {
+            copy(old, disk);
+        }
+        cluster.start("n2");
+    }
+
+    private void awaitMarkOf(String id) {
+        long index = cluster.node(id).status().commitIndex();
+        await().until(() -> cluster.marks.stored.entrySet().stream()
+                .filter(mark -> mark.getKey().endsWith("/" + id))
+                .map(mark -> new Unpacker(mark.getValue()))
+                .anyMatch(mark -> mark.tag() == 1 && mark.number() >= index));
+    }
+
+    private void assertNoLeader() {
+        await().during(Duration.ofSeconds(2))
+                .until(() -> cluster.ids().stream()
+                        .noneMatch(id -> cluster.node(id).status().ready()));
+    }
+}

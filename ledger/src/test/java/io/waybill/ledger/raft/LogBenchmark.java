@@ -1,0 +1,208 @@
+package io.waybill.ledger.raft;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Verdict;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.HdrHistogram.ConcurrentHistogram;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Measures the log alone, on three processes, with all commands proposed by the two followers.
+ *
+ * <p>Arguments: an empty directory, the first of six ports, then steps {@code FAULT:RATE:SECONDS}. A rate of 0 is as fast
+ * as possible. The fault is {@code none}, or {@code KILL}, {@code STOP} or {@code cut} for the leader, a second in.
+ */
+final class LogBenchmark {
+    private static final int MAX_IN_FLIGHT = 3000;
+
+    private record Child(Process process, BufferedReader replies) {
+        void send(String line) throws IOException {
+            process.outputWriter().append(line).append('\n').flush();
+        }
+
+        String ask(String line) throws IOException {
+            send(line);
+            return replies.readLine();
+        }
+    }
+
+    private static volatile boolean cut;
+
+    public static void main(String[] args) throws Exception {
+        if (args[2].matches("\\d")) {
+            serve(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]));
+            return;
+        }
+        List<Child> nodes = new ArrayList<>();
+        try {
+            for (int i = 0; i < 3; i++) {
+                nodes.add(spawn(args, i));
+            }
+            for (String step : List.of(args).subList(2, args.length)) {
+                run(step, nodes, args);
+            }
+        } finally {
+            nodes.forEach(node -> node.process.destroyForcibly());
+        }
+    }
+
+    private static void run(String step, List<Child> nodes, String[] args) throws Exception {
+        String leaderId = "";
+        for (Child node : nodes) {
+            leaderId = node.ask("leader");
+        }
+        int place = Integer.parseInt(leaderId);
+        Child leader = nodes.get(place);
+        List<Child> followers =
+                nodes.stream().filter(node -> !node.equals(leader)).toList();
+        for (Child follower : followers) {
+            follower.send(step);
+        }
+        Thread.sleep(1000);
+        String fault = step.substring(0, step.indexOf(':'));
+        switch (fault) {
+            case "KILL", "STOP" -> signal(leader, fault);
+            case "cut" -> leader.send("cut");
+            default -> {}
+        }
+        for (Child follower : followers) {
+            System.out.println(step + "  " + follower.replies.readLine());
+        }
+        switch (fault) {
+            case "KILL" -> nodes.set(place, spawn(args, place));
+            case "STOP" -> signal(leader, "CONT");
+            case "cut" -> leader.send("cut");
+            default -> {}
+        }
+        Thread.sleep(1000);
+    }
+
+    private static void signal(Child node, String name) throws Exception {
+        new ProcessBuilder("sh", "-c", "kill -" + name + " " + node.process.pid())
+                .start()
+                .waitFor();
+    }
+
+    private static Child spawn(String[] args, int place) throws IOException {
+        List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/java"));
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(List.of("-cp", System.getProperty("java.class.path"), LogBenchmark.class.getName()));
+        command.addAll(List.of(args[0], args[1], String.valueOf(place)));
+        Process process = new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        return new Child(process, process.inputReader());
+    }
+
+    private static void serve(Path root, int port, int place) throws Exception {
+        List<Member> members = Stream.of(0, 1, 2)
+                .map(i -> new Member(i.toString(), "127.0.0.1", port + 2 * i, port + 2 * i + 1))
+                .toList();
+        Path directory = Files.createDirectories(root.resolve("node" + place));
+        RaftLedger ledger =
+                RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
+                        .mayReach(_ -> !cut));
+        for (String line; (line = IO.readln()) != null; ) {
+            if (line.equals("cut")) {
+                cut = !cut;
+            } else if (line.equals("leader")) {
+                TestCluster.await().until(() -> ledger.status().ready());
+                IO.println(
+                        ledger.sync().thenApply(_ -> ledger.status().leader()).join());
+            } else {
+                String[] step = line.split(":", -1);
+                IO.println(drive(ledger, Integer.parseInt(step[1]) / 2, Integer.parseInt(step[2])));
+            }
+        }
+    }
+
+    /** At a given rate, commands are timed from when they were due. */
+    private static String drive(RaftLedger ledger, int rate, int seconds) throws InterruptedException {
+        Histogram commits = new ConcurrentHistogram(3);
+        Histogram reads = new ConcurrentHistogram(3);
+        Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+        Random random = new Random();
+        long term = ledger.status().term();
+        Duration cpu = cpu();
+        long start = System.nanoTime();
+        AtomicLong lastDone = new AtomicLong(start);
+        AtomicLong longestGap = new AtomicLong();
+        AtomicLong failed = new AtomicLong();
+        for (long n = 0; System.nanoTime() - start < SECONDS.toNanos(seconds); n++) {
+            room.acquire();
+            long due = rate == 0 ? System.nanoTime() : start + n * SECONDS.toNanos(1) / rate;
+            LockSupport.parkNanos(due - System.nanoTime());
+            var _ = ledger.propose(command(random)).whenComplete((verdict, _) -> {
+                long now = System.nanoTime();
+                commits.recordValue(Math.max(0, now - due) / 1000);
+                longestGap.accumulateAndGet(now - lastDone.getAndSet(now), Math::max);
+                failed.addAndGet(verdict instanceof Verdict.Applied ? 0 : 1);
+                room.release();
+            });
+            if (n % 10 == 0) {
+                long asked = System.nanoTime();
+                var _ = ledger.sync().thenRun(() -> reads.recordValue((System.nanoTime() - asked) / 1000));
+            }
+        }
+        room.acquire(MAX_IN_FLIGHT);
+        return "%6d/s  commit %s  read %s  gap %4d ms  failed %d  elections %d  cores %.2f"
+                .formatted(
+                        commits.getTotalCount() * SECONDS.toNanos(1) / (System.nanoTime() - start),
+                        percentiles(commits),
+                        percentiles(reads),
+                        longestGap.get() / MILLISECONDS.toNanos(1),
+                        failed.get(),
+                        ledger.status().term() - term,
+                        cpu().minus(cpu).toMillis() / 1000.0 / seconds);
+    }
+
+    private static Duration cpu() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    private static String percentiles(Histogram micros) {
+        return "p50 %5.2f p99 %6.2f ms"
+                .formatted(micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3);
+    }
+
+    /** About 1.2 KB, shaped like a commit to one of 30,000 tables: a key, a condition, a head and a snapshot row. */
+    private static Command command(Random random) {
+        UUID key = new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | random.nextLong());
+        int table = random.nextInt(30_000);
+        byte[] snapshot =
+                new Packer().tag(2).fixed(table).fixed(random.nextLong()).pack();
+        return new Command(
+                new Command.Claim(key, random.nextLong(), noise(random, 32)),
+                List.of(new Condition.Absent(snapshot)),
+                List.of(
+                        new Edit.Put(new Packer().tag(1).fixed(table).pack(), noise(random, 300)),
+                        new Edit.Put(snapshot, noise(random, 800))));
+    }
+
+    /** Half random, since real rows compress. */
+    private static byte[] noise(Random random, int length) {
+        byte[] half = new byte[length / 2];
+        random.nextBytes(half);
+        return Arrays.copyOf(half, length);
+    }
+}

@@ -1,0 +1,124 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.bytes;
+import static io.waybill.ledger.raft.TestCluster.delete;
+import static io.waybill.ledger.raft.TestCluster.insert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Data, peers and disks that a node will not work with. */
+class RefusalTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void refusesADirectoryOfAnotherNodeOrFormatOrWithADamagedLog() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            cluster.crash("n1");
+            Path identity = cluster.directory("n1").resolve("identity");
+            String saved = Files.readString(identity);
+
+            Files.writeString(identity, saved.replace("format=1", "format=2"));
+            assertRefusesToStart(cluster, "has format 2");
+            Files.writeString(identity, saved.replace("n1=", "n7="));
+            assertRefusesToStart(cluster, "belongs to node n7");
+            Files.writeString(identity, saved);
+            Files.writeString(cluster.directory("n1").resolve("raft/log/CURRENT"), "garbage");
+            assertRefusesToStart(cluster, "is damaged");
+        }
+    }
+
+    @Test
+    void saysWhichPortIsTaken() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            int port = cluster.member("n1").raftPort();
+            try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+                assertRefusesToStart(cluster, "port " + port);
+            }
+            cluster.startAll().write("n1", "row");
+        }
+    }
+
+    @Test
+    void haltsOnDataOfAnotherClusterAndLeavesThisOneAlone() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.close();
+            Path foreign = Files.move(cluster.directory("n3"), root.resolve("foreign"));
+            delete(cluster.directory("n1"));
+            delete(cluster.directory("n2"));
+            cluster.startAll().crash("n3");
+            delete(cluster.directory("n3"));
+            Files.move(foreign, cluster.directory("n3"));
+            cluster.start("n3");
+
+            await().untilAsserted(() -> assertThat(cluster.halts.get("n3")).contains("belong to another"));
+            cluster.write("n1", "row");
+        }
+    }
+
+    @Test
+    void haltsWhenItsDiskFailsAndTheOthersGoOn() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            cluster.tuning = config -> config.checkpointBytes(10_000);
+            String leader = cluster.startAll().leader();
+            Path checkpoints = cluster.directory(leader).resolve("raft/checkpoints");
+            delete(checkpoints);
+            Files.createFile(checkpoints);
+            String survivor = cluster.others(leader).getFirst();
+            cluster.node(survivor).propose(insert("large", new byte[12_000])).join();
+
+            await().untilAsserted(() -> assertThat(cluster.halts.get(leader)).contains("halted", "MB free"));
+            assertThatThrownBy(() -> cluster.node(leader).sync().join()).hasMessageContaining("halted");
+            cluster.write(survivor, "row");
+        }
+    }
+
+    @Test
+    void hangsUpOnAPeerOfAnotherFormat() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll();
+                Socket socket = new Socket(
+                        InetAddress.getLoopbackAddress(), cluster.member("n1").raftPort())) {
+            socket.setSoTimeout(30_000);
+            DataOutputStream out = new DataOutputStream(socket.getOutputStream());
+            out.writeInt(5);
+            out.write(bytes("\2next"));
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            cluster.write("n1", "row");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"n1", "n1=host:1", "=host:1:2", "n 1=host:1:2", "n1=a/b:1:2", "n1=host:1:70000", "n1=h:1:1"})
+    void refusesAMalformedMember(String text) {
+        assertThatIllegalArgumentException().isThrownBy(() -> Member.parse(text));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"n1=db-1.example.com:8181:8182", "a.b=[::1]:1:2"})
+    void aMemberSurvivesBeingWrittenDown(String text) {
+        Member member = Member.parse(text);
+        assertThat(member)
+                .hasToString(text)
+                .isEqualTo(Peers.member(Peers.peer(member).toString()));
+    }
+
+    private static void assertRefusesToStart(TestCluster cluster, String why) {
+        assertThatIllegalStateException().isThrownBy(() -> cluster.start("n1")).withMessageContaining(why);
+    }
+}
