@@ -19,8 +19,12 @@ import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.IcebergApi;
+import io.waybill.server.console.Console;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
+import io.waybill.server.metrics.Gauges;
+import io.waybill.server.metrics.Metrics;
+import io.waybill.server.metrics.Overview;
 import io.waybill.server.routing.Links;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.Router;
@@ -51,6 +55,7 @@ public final class Node implements AutoCloseable {
     private final Liveness liveness;
     private final Router router;
     private final Catalog catalog;
+    private final Metrics metrics;
     private final Listener listener;
 
     private Node(NodeConfig config, Seams seams) {
@@ -68,7 +73,9 @@ public final class Node implements AutoCloseable {
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         Links links = new Links(vertx, new HttpClientOptions(), limits.threads());
         liveness = new Liveness(config.id(), this::addresses, raft::sync, links, seams.mayReach());
-        router = new Router(liveness, Catalog::routeOf, this::serve);
+        ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, this::uriOf, config.backupDirectory());
+        metrics = new Metrics(new Gauges(config.id(), cluster::health, raft::stats, config.dataDirectory()));
+        router = new Router(liveness, Catalog::routeOf, metrics.atOwner(this::serve));
         catalog = new Catalog(
                 ledger,
                 storage,
@@ -77,8 +84,13 @@ public final class Node implements AutoCloseable {
                 request -> router.route(request).join());
 
         List<Route> routes = new ArrayList<>();
-        routes.addAll(new IcebergApi(router::route, new SpareKeys(ledger, seams.clock()), config.client()).routes());
-        routes.addAll(new ClusterApi(config.id(), raft, liveness, this::uriOf, config.backupDirectory()).routes());
+        routes.addAll(
+                new IcebergApi(metrics.atEntry(router::route), new SpareKeys(ledger, seams.clock()), config.client())
+                        .routes());
+        routes.addAll(cluster.routes());
+        routes.addAll(new Overview(config.id(), cluster::health, this::uriOf, metrics, router).routes());
+        routes.addAll(Console.routes());
+        routes.add(metrics.route());
         routes.addAll(router.routes());
         listener = new Listener(routes, new OpenGate(config.hostNames()), limits);
     }
@@ -135,6 +147,7 @@ public final class Node implements AutoCloseable {
 
     private void release() {
         vertx.close().await();
+        metrics.close();
         raft.close();
         storage.close();
     }

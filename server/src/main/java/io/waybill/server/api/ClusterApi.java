@@ -57,12 +57,24 @@ public final class ClusterApi {
                         call -> ledger.membership().replace(id(call), member(call))));
     }
 
+    /** The ledger's status, in which a node that is catching up or stopping is not ready either. */
+    public RaftStatus health() {
+        RaftStatus raft = ledger.status();
+        return !raft.ready() || liveness.isServing()
+                ? raft
+                : new RaftStatus(
+                        raft.leader(),
+                        raft.roster(),
+                        raft.term(),
+                        raft.commitIndex(),
+                        raft.appliedIndex(),
+                        raft.pending(),
+                        "This node is catching up or stopping");
+    }
+
     private Reply readiness() {
-        String problem = ledger.status().problem();
-        if (problem == null && liveness.isServing()) {
-            return Reply.json(object().put("ready", true));
-        }
-        return Reply.error(Problem.UNAVAILABLE, problem == null ? "This node is catching up or stopping" : problem);
+        String problem = health().problem();
+        return problem == null ? Reply.json(object().put("ready", true)) : Reply.error(Problem.UNAVAILABLE, problem);
     }
 
     private Reply nodes() {

@@ -56,7 +56,7 @@ final class Peer {
         }
     }
 
-    private CompletableFuture<byte[]> post(String action, byte[] body) {
+    CompletableFuture<byte[]> post(String action, byte[] body) {
         return mayReach.getAsBoolean()
                 ? links.post(uri, root + action, body)
                 : CompletableFuture.failedFuture(new IOException("Cut off from " + uri));

@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Has each request served by its table's owner. Every change carries a key, so sending it twice is safe. */
 public final class Router {
+    private static final String PEER_ROOT = "POST " + Wire.ROOT + "{from}/{to}/";
+
     private final Liveness liveness;
     private final Function<Request, @Nullable TableIdentifier> routeOf;
     private final Function<Request, Reply> catalog;
@@ -69,16 +71,27 @@ public final class Router {
 
     /** What other nodes call. A forwarded request is served here, whoever this node takes to be the owner. */
     public List<Route> routes() {
-        String root = "POST " + Wire.ROOT + "{from}/{to}/";
         return List.of(
                 Route.instant(
-                        root + "ping",
+                        PEER_ROOT + "ping",
                         Access.PEER,
                         call -> answer(call, () -> liveness.state().name().getBytes(UTF_8))),
                 Route.of(
-                        root + "requests",
+                        PEER_ROOT + "requests",
                         Access.PEER,
                         call -> answer(call, () -> Wire.pack(catalog.apply(Wire.request(call.body()))))));
+    }
+
+    /** Lets other nodes {@link #ask} this one about a topic. */
+    public Route answer(String topic, Supplier<byte[]> answer) {
+        return Route.of(PEER_ROOT + topic, Access.PEER, call -> answer(call, answer));
+    }
+
+    public CompletableFuture<byte[]> ask(String node, String topic) {
+        Peer peer = liveness.peer(node);
+        return peer == null
+                ? CompletableFuture.failedFuture(new IllegalArgumentException("No node " + node))
+                : peer.post(topic, new byte[0]);
     }
 
     private Reply answer(Call call, Supplier<byte[]> answer) {

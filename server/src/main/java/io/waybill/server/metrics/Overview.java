@@ -1,0 +1,140 @@
+package io.waybill.server.metrics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.RaftStatus;
+import io.waybill.server.http.Route;
+import io.waybill.server.metrics.Rates.Second;
+import io.waybill.server.routing.Router;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The whole cluster at a glance, for the console and the CLI. It asks each node, and so works without a majority. */
+public final class Overview {
+    private static final String TOPIC = "report";
+    private static final ObjectMapper JSON = new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.KEBAB_CASE)
+            // A newer node may say more during an upgrade.
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+
+    private final String self;
+    private final Supplier<RaftStatus> raft;
+    private final Function<Member, URI> uriOf;
+    private final Metrics metrics;
+    private final Router router;
+
+    /** What one node says of itself. */
+    record Report(
+            String state, long term, long committed, long applied, List<Second> seconds, List<TableActivity> tables) {}
+
+    /** @param lag log positions behind the furthest node */
+    record NodeView(
+            String id,
+            URI uri,
+            String role,
+            String state,
+            @Nullable Long term,
+            @Nullable Long applied,
+            @Nullable Long lag) {}
+
+    /** @param seconds newest first */
+    record View(List<NodeView> nodes, List<Second> seconds, List<TableActivity> tables) {}
+
+    public Overview(
+            String self, Supplier<RaftStatus> raft, Function<Member, URI> uriOf, Metrics metrics, Router router) {
+        this.self = self;
+        this.raft = raft;
+        this.uriOf = uriOf;
+        this.metrics = metrics;
+        this.router = router;
+    }
+
+    public List<Route> routes() {
+        return List.of(
+                Route.admin("GET /v1/admin/overview", _ -> JSON.valueToTree(view())),
+                router.answer(TOPIC, () -> JSON.valueToTree(report()).toString().getBytes(UTF_8)));
+    }
+
+    private Report report() {
+        RaftStatus status = raft.get();
+        return new Report(
+                Objects.requireNonNullElse(status.problem(), "ready"),
+                status.term(),
+                status.commitIndex(),
+                status.appliedIndex(),
+                metrics.recentSeconds(),
+                metrics.busiestTables());
+    }
+
+    private View view() {
+        RaftStatus status = raft.get();
+        Map<String, Report> reports = gather(status.roster().all());
+        long furthest =
+                reports.values().stream().mapToLong(Report::committed).max().orElse(0);
+        return new View(
+                status.roster().all().stream()
+                        .map(member -> describe(member, status, reports.get(member.id()), furthest))
+                        .toList(),
+                IntStream.range(0, Rates.SECONDS_KEPT)
+                        .mapToObj(age -> sum(reports.values(), age))
+                        .toList(),
+                TableActivity.busiest(reports.values().stream().flatMap(report -> report.tables().stream())));
+    }
+
+    /** By id, the reports of those who answer promptly. */
+    private Map<String, Report> gather(List<Member> members) {
+        Map<String, Report> reports = new ConcurrentHashMap<>(Map.of(self, report()));
+        CompletableFuture.allOf(members.stream()
+                        .map(Member::id)
+                        .filter(id -> !id.equals(self))
+                        .map(id -> router.ask(id, TOPIC)
+                                .orTimeout(2, TimeUnit.SECONDS)
+                                .thenAcceptAsync(body -> reports.put(id, read(body))))
+                        .toArray(CompletableFuture[]::new))
+                .exceptionally(_ -> null)
+                .join();
+        return reports;
+    }
+
+    private NodeView describe(Member member, RaftStatus status, @Nullable Report report, long furthest) {
+        String seat = status.roster().voters().contains(member) ? "voter" : "non-voter";
+        String role = member.id().equals(status.leader()) ? "leader" : seat;
+        URI uri = uriOf.apply(member);
+        if (report == null) {
+            return new NodeView(member.id(), uri, role, "unreachable", null, null, null);
+        }
+        long lag = Math.max(0, furthest - report.applied());
+        return new NodeView(member.id(), uri, role, report.state(), report.term(), report.applied(), lag);
+    }
+
+    /** Seconds line up by age, since the nodes' clocks need not agree. */
+    private static Second sum(Collection<Report> reports, int age) {
+        return reports.stream()
+                .flatMap(report -> report.seconds().stream().skip(age).limit(1))
+                .reduce(Second.IDLE, Second::plus);
+    }
+
+    private static Report read(byte[] body) {
+        try {
+            return JSON.readValue(body, Report.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+package io.waybill.server.metrics;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The commits to one table, in all and by writer. */
+record TableActivity(List<String> namespace, String name, Tally tally, List<Writer> writers) {
+    private static final int TABLES_KEPT = 20;
+    private static final int WRITERS_KEPT = 50;
+
+    record Writer(String name, Tally tally) {}
+
+    /** Adds up parts, from different moments or nodes. Keeps the busiest tables, and their longest-waiting writers. */
+    static List<TableActivity> busiest(Stream<TableActivity> parts) {
+        return parts.collect(groupingBy(part -> List.of(part.namespace, part.name))).values().stream()
+                .map(TableActivity::sum)
+                .sorted(comparingLong(table -> -table.tally.attempts()))
+                .limit(TABLES_KEPT)
+                .toList();
+    }
+
+    private static TableActivity sum(List<TableActivity> parts) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        List<Writer> writers =
+                parts.stream()
+                        .flatMap(part -> part.writers.stream())
+                        .collect(groupingBy(Writer::name))
+                        .entrySet()
+                        .stream()
+                        .map(writer -> new Writer(
+                                writer.getKey(),
+                                total(writer.getValue().stream().map(Writer::tally))))
+                        .sorted(comparingLong(writer -> -writer.tally.longestWaitMs()))
+                        .limit(WRITERS_KEPT)
+                        .toList();
+        TableActivity first = parts.getFirst();
+        return new TableActivity(
+                first.namespace, first.name, total(parts.stream().map(TableActivity::tally)), writers);
+    }
+
+    private static Tally total(Stream<Tally> tallies) {
+        return tallies.reduce(Tally.NONE, Tally::plus);
+    }
+}

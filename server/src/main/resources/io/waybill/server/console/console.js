@@ -1,0 +1,59 @@
+// Shows the view that the address names.
+import { overview } from "./overview.js";
+import { card, code, facts, get, pill, time } from "./page.js";
+import { table, tables } from "./tables.js";
+
+const VIEWS = new Map(Object.entries({ overview, tables, table, key }));
+const OUTCOMES = {
+  committed: ["good", "It took effect, once. A retry gets the same answer."],
+  refused: ["warn", "It did not take effect, and never will under this key."],
+  unseen: ["cool", "No request with this key has been decided. One may still be on its way."],
+  expired: ["bad", "The key is too old for its outcome to be known. A retry is refused."],
+};
+const $ = (selector) => document.querySelector(selector);
+let visit = 0;
+
+async function key(route) {
+  const record = await get(`/v1/keys/${encodeURIComponent(route.key)}`);
+  const [tone, meaning] = OUTCOMES[record.outcome];
+  return [card("Idempotency key", "", facts([
+    ["Key", code(route.key)],
+    ["Outcome", [pill(record.outcome, tone), meaning]],
+    ["Decided", record["decided-at-ms"] && time(record["decided-at-ms"])],
+    ["Snapshot", record["snapshot-id"] && code(record["snapshot-id"])],
+    ["Sequence number", record["sequence-number"]],
+    ["HTTP status", record.status],
+    ["Reason", record.message],
+  ]))];
+}
+
+async function show(thisVisit = ++visit) {
+  const route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const view = VIEWS.get(route.view) ?? overview;
+  const { content = [], error } = await view(route).then((content) => ({ content }), (error) => ({ error }));
+  if (thisVisit !== visit) return;
+  for (const tab of document.querySelectorAll("nav a")) {
+    tab.classList.toggle("current", tab.dataset.view.split(" ").includes(view.name));
+  }
+  $("#sign-in").hidden = ![401, 403].includes(error?.status);
+  $("#problem").hidden = !error;
+  $("#problem").textContent = error?.status ? error.message : `This node does not answer: ${error?.message}`;
+  // Redrawing would drop a selection that the user is about to copy.
+  const selecting = view === overview && $("main").dataset.visit === `${visit}` && !getSelection().isCollapsed;
+  if (!selecting) $("main").replaceChildren(...content.filter(Boolean));
+  $("main").dataset.visit = visit;
+  if (view === overview) setTimeout(() => thisVisit === visit && show(thisVisit), 2000);
+}
+
+function onSubmit(form, action) {
+  $(form).addEventListener("submit", (event) => {
+    event.preventDefault();
+    action(event.target.elements[0].value.trim());
+    show();
+  });
+}
+
+onSubmit("#lookup", (key) => history.pushState(null, "", "#" + new URLSearchParams({ view: "key", key })));
+onSubmit("#sign-in", (token) => sessionStorage.setItem("token", token));
+addEventListener("hashchange", () => show());
+show();

@@ -1,0 +1,48 @@
+// What every view uses. Values reach the page only as text nodes and attributes, never as markup.
+
+export function h(tag, attributes, ...children) {
+  return fill(document.createElement(tag), attributes, children);
+}
+
+export function svg(tag, attributes, ...children) {
+  return fill(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+function fill(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat().filter((child) => child != null));
+  return element;
+}
+
+export const card = (title, note, ...body) =>
+  h("section", { class: "card" }, h("h2", {}, title, h("small", {}, note)), ...body);
+
+export const pill = (text, tone) => h("span", { class: `pill ${tone}` }, text);
+export const code = (text) => h("code", {}, text ?? "–");
+export const link = (route, text) => h("a", { href: "#" + new URLSearchParams(route) }, text);
+export const count = (n) => (n == null ? "–" : Math.round(Number(n)).toLocaleString("en"));
+export const millis = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`);
+export const time = (ms) => new Date(Number(ms)).toISOString().slice(0, 19).replace("T", " ") + " UTC";
+
+/** Each column is [heading, row => cell], with a third item, true, if it holds numbers. */
+export function grid(rows, columns, whenEmpty) {
+  if (rows.length === 0) return h("p", { class: "empty" }, whenEmpty);
+  const align = (numeric) => (numeric ? { class: "number" } : {});
+  const head = h("tr", {}, columns.map(([heading, , numeric]) => h("th", align(numeric), heading)));
+  const body = rows.map((row) => h("tr", {}, columns.map(([, cell, numeric]) => h("td", align(numeric), cell(row)))));
+  return h("div", { class: "scroll" }, h("table", {}, h("thead", {}, head), h("tbody", {}, body)));
+}
+
+export const facts = (pairs) =>
+  h("dl", {}, pairs.filter(([, value]) => value != null).flatMap(([name, value]) => [h("dt", {}, name), h("dd", {}, value)]));
+
+export async function get(path) {
+  const token = sessionStorage.getItem("token");
+  const headers = token ? { Authorization: `Bearer ${token}` } : {};
+  const response = await fetch(path, { headers, signal: AbortSignal.timeout(30000) });
+  // Snapshot ids have 63 bits, and a JavaScript number would round them.
+  const body = JSON.parse(await response.text(), (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) ? context.source : value);
+  if (!response.ok) throw Object.assign(new Error(body.error.message), { status: response.status });
+  return body;
+}

@@ -1,0 +1,57 @@
+package io.waybill.server.metrics;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.catalog.Caller;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Request;
+import io.waybill.server.metrics.TableActivity.Writer;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.iceberg.catalog.Namespace;
+import org.junit.jupiter.api.Test;
+
+class HotTablesTest {
+    private final HotTables tables = new HotTables();
+
+    @Test
+    void aWritersWaitRunsFromItsFirstLostAttemptToItsCommit() {
+        record("t", "slow", Outcome.CONFLICT, 0, 10);
+        record("t", "quick", Outcome.OK, 0, 5);
+        tables.endSlice();
+        record("t", "slow", Outcome.CONFLICT, 100, 110);
+        record("t", "slow", Outcome.OK, 300, 320);
+        record("t", "slow", Outcome.OK, 900, 910);
+        tables.endSlice();
+
+        TableActivity table = tables.lastMinute().getFirst();
+        assertThat(table.tally()).isEqualTo(new Tally(3, 2, 0, 320));
+        assertThat(table.writers())
+                .containsExactly(
+                        new Writer("slow", new Tally(2, 2, 0, 320)), new Writer("quick", new Tally(1, 0, 0, 5)));
+    }
+
+    @Test
+    void keepsTheBusiestOfManyTablesForOneMinute() {
+        for (int i = 0; i < 10_000; i++) {
+            record(i % 100 == 0 ? "hot" : "cold" + i, "writer" + i, Outcome.OK, 0, 1);
+        }
+        for (int slice = 0; slice < 60 / HotTables.SLICE_SECONDS; slice++) {
+            tables.endSlice();
+        }
+
+        assertThat(tables.lastMinute()).hasSize(20).first().satisfies(hot -> {
+            assertThat(hot.tally().commits()).isEqualTo(100);
+            assertThat(hot.writers()).hasSize(50);
+        });
+        tables.endSlice();
+        assertThat(tables.lastMinute()).isEmpty();
+    }
+
+    private void record(String table, String writer, Outcome outcome, long startMillis, long endMillis) {
+        Caller caller = new Caller("", writer, null, new UUID(0, 0), null);
+        Request request = new Request(Operation.APPEND, Namespace.of("a"), table, Map.of(), new byte[0], caller);
+        tables.record(request, outcome, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(endMillis));
+    }
+}
