@@ -1,5 +1,10 @@
 package io.waybill.cli;
 
+import io.waybill.cli.admin.BackupCommands;
+import io.waybill.cli.admin.ClusterCommands;
+import io.waybill.cli.admin.KeyCommand;
+import io.waybill.cli.admin.MemberCommands;
+import io.waybill.cli.admin.TableCommands;
 import io.waybill.server.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,7 +21,17 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.Version.class,
         scope = ScopeType.INHERIT,
         usageHelpAutoWidth = true,
-        subcommands = {ServeCommand.class, UpCommand.class, DownCommand.class, ImportCommand.class})
+        subcommands = {
+            ServeCommand.class,
+            UpCommand.class,
+            DownCommand.class,
+            ClusterCommands.class,
+            MemberCommands.class,
+            TableCommands.class,
+            KeyCommand.class,
+            BackupCommands.class,
+            ImportCommand.class
+        })
 public final class Main {
     private Main() {}
 

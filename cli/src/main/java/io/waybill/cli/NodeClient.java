@@ -85,7 +85,8 @@ public final class NodeClient {
             throw new Failure(node + " answered " + response.statusCode() + ", but not as Waybill does.", e);
         }
         if (response.statusCode() / 100 != 2) {
-            throw new Failure(body.at("/error/message").asText(node + " answered " + response.statusCode() + "."));
+            throw new Failure(
+                    Terminal.safe(body.at("/error/message").asText(node + " answered " + response.statusCode() + ".")));
         }
         return body;
     }

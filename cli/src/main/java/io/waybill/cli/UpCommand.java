@@ -1,14 +1,20 @@
 package io.waybill.cli;
 
+import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(name = "up", description = "Start a cluster on this machine, or those of its nodes that are not running.")
 final class UpCommand implements Callable<Integer> {
     static final int DEFAULT_PORT = 8181;
+
+    @Spec
+    private CommandSpec spec = CommandSpec.create();
 
     @Mixin
     private ClusterDirectory dir = new ClusterDirectory();
@@ -24,19 +30,20 @@ final class UpCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
+        PrintWriter out = spec.commandLine().getOut();
         LocalCluster cluster = plan().start();
         for (LocalService node : cluster.nodes()) {
-            System.out.printf(
+            out.printf(
                     "%-5s %s  pid %d%n", node.id(), node.uri(), node.process().pid());
         }
-        System.out.printf(
+        out.printf(
                 "%nIceberg catalog  %1$s%nConsole          %1$s/console/%n",
                 cluster.uris().getFirst());
-        System.out.printf("Data and logs    %s%n%n", cluster.dir());
+        out.printf("Data and logs    %s%n%n", cluster.dir());
         if (detach) {
-            System.out.println("Ready. Stop it with: waybill down --dir " + cluster.dir());
+            out.println("Ready. Stop it with: waybill down --dir " + cluster.dir());
         } else {
-            System.out.println("Ready. Ctrl-C stops it and keeps the data.");
+            out.println("Ready. Ctrl-C stops it and keeps the data.");
             Runtime.getRuntime().addShutdownHook(new Thread(cluster::stop));
             while (cluster.blob().isRunning() || cluster.nodes().stream().anyMatch(LocalService::isRunning)) {
                 Thread.sleep(500);

@@ -1,0 +1,43 @@
+package io.waybill.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import io.waybill.cli.Failure;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "cluster", description = "Check the cluster's health, or move its leader.")
+public final class ClusterCommands {
+    @Command(description = "Show each node's role, state and lag. Fails unless all are ready.")
+    void status(@Mixin Remote remote) {
+        JsonNode nodes = remote.client().get("/v1/admin/overview").path("nodes");
+        remote.table(nodes, "id", "uri", "role", "term", "applied", "lag", "state");
+        if (!nodes.valueStream().allMatch(node -> node.path("state").asText().equals("ready"))) {
+            throw new Failure("Not every node is ready.");
+        }
+    }
+
+    @Command(name = "move-leader", description = "Hand leadership to another voter.")
+    void moveLeader(@Mixin Remote remote, @Parameters(paramLabel = "ID") String id) {
+        remote.client().post("/v1/admin/leader", Map.of("id", id));
+        remote.done(id + " leads.");
+    }
+
+    @Command(description = "Hash every node's state at one log position. Fails unless all agree.")
+    void hash(@Mixin Remote remote) {
+        JsonNode hashes = remote.patientClient().get("/v1/admin/hashes");
+        ArrayNode rows = Output.object().arrayNode();
+        for (String id : remote.client().get("/v1/nodes").findValuesAsText("id")) {
+            rows.addObject().put("id", id).set("hash", hashes.get(id));
+        }
+        remote.table(rows, "id", "hash");
+        if (hashes.valueStream().distinct().count() > 1) {
+            throw new Failure("The nodes' states differ.");
+        }
+        if (hashes.size() < rows.size()) {
+            throw new Failure("Not every node answered.");
+        }
+    }
+}

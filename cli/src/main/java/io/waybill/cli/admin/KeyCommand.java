@@ -1,0 +1,19 @@
+package io.waybill.cli.admin;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "key", description = "Say what happened to an idempotency key.")
+public final class KeyCommand implements Runnable {
+    @Mixin
+    private Remote remote = new Remote();
+
+    @Parameters(paramLabel = "KEY")
+    private String key = "";
+
+    @Override
+    public void run() {
+        remote.fields(remote.client().get("/v1/keys/" + Names.encode(key.strip())));
+    }
+}

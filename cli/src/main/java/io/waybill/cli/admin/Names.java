@@ -1,0 +1,67 @@
+package io.waybill.cli.admin;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.escape.Escaper;
+import com.google.common.net.PercentEscaper;
+import io.waybill.cli.Failure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Names as an operator types them: levels joined by dots, with a backslash before a dot or backslash in a level. */
+final class Names {
+    private static final Escaper URL = new PercentEscaper("-_", false);
+    private static final Pattern PIECE = Pattern.compile("\\\\?.", Pattern.DOTALL);
+
+    private Names() {}
+
+    static String encode(String text) {
+        return URL.escape(text);
+    }
+
+    static String encodeNamespace(String name) {
+        return encodeLevels(levels(name));
+    }
+
+    static String tablePath(String name) {
+        List<String> levels = levels(name);
+        if (levels.size() < 2 || levels.contains("")) {
+            throw new Failure("A table is named namespace.table, not '" + name + "'.");
+        }
+        return "/v1/namespaces/" + encodeLevels(levels.subList(0, levels.size() - 1)) + "/tables/"
+                + encode(levels.getLast());
+    }
+
+    static String ofNamespace(JsonNode levels) {
+        return join(levels.valueStream());
+    }
+
+    /** @param table has "namespace" and "name" */
+    static String ofTable(JsonNode table) {
+        return join(Stream.concat(table.path("namespace").valueStream(), Stream.of(table.path("name"))));
+    }
+
+    private static String join(Stream<JsonNode> levels) {
+        return levels.map(level -> level.asText().replaceAll("[.\\\\]", "\\\\$0"))
+                .collect(joining("."));
+    }
+
+    private static String encodeLevels(List<String> levels) {
+        return encode(String.join("\u001f", levels));
+    }
+
+    private static List<String> levels(String name) {
+        List<String> levels = new ArrayList<>(List.of(""));
+        PIECE.matcher(name).results().forEach(piece -> {
+            if (piece.group().equals(".")) {
+                levels.add("");
+            } else {
+                levels.add(levels.removeLast() + piece.group().replaceFirst("(?s)^\\\\(?=.)", ""));
+            }
+        });
+        return levels;
+    }
+}

@@ -1,0 +1,90 @@
+package io.waybill.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.cli.Terminal;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Prints a command's result. A field whose name ends in "at-ms" is shown to people as a time. */
+class Output {
+    @Spec(Spec.Target.MIXEE)
+    private CommandSpec command = CommandSpec.create();
+
+    @Option(names = "--json", description = "Print JSON.")
+    private boolean json;
+
+    static ObjectNode object() {
+        return JsonNodeFactory.instance.objectNode();
+    }
+
+    /** Prints an array of objects, one a line. */
+    void table(JsonNode rows, String... fields) {
+        List<List<String>> lines = new ArrayList<>();
+        lines.add(Stream.of(fields)
+                .map(field -> label(field).toUpperCase(Locale.ROOT))
+                .toList());
+        rows.forEach(row -> lines.add(
+                Stream.of(fields).map(field -> text(field, row.path(field))).toList()));
+        print(rows, lines);
+    }
+
+    /** Prints an object, one field a line. */
+    void fields(JsonNode object) {
+        print(
+                object,
+                object.propertyStream()
+                        .map(field -> List.of(label(field.getKey()), text(field.getKey(), field.getValue())))
+                        .toList());
+    }
+
+    /** Reports a change that has no other result. */
+    void done(String message) {
+        print(object().put("result", message), List.of(List.of(Terminal.safe(message))));
+    }
+
+    private void print(JsonNode value, List<List<String>> lines) {
+        PrintWriter out = command.commandLine().getOut();
+        out.print(json ? value.toPrettyString() + "\n" : aligned(lines));
+        out.flush();
+    }
+
+    private static String aligned(List<List<String>> lines) {
+        int[] widths = new int[lines.isEmpty() ? 0 : lines.getFirst().size()];
+        for (List<String> line : lines) {
+            for (int i = 0; i < widths.length; i++) {
+                widths[i] = Math.max(widths[i], line.get(i).length());
+            }
+        }
+        StringBuilder text = new StringBuilder();
+        for (List<String> line : lines) {
+            for (int i = 0; i < widths.length - 1; i++) {
+                text.append(line.get(i)).repeat(' ', widths[i] - line.get(i).length() + 2);
+            }
+            text.append(line.getLast()).append('\n');
+        }
+        return text.toString();
+    }
+
+    private static String label(String field) {
+        return field.replaceFirst("at-ms$", "at").replace('-', ' ');
+    }
+
+    private static String text(String field, JsonNode value) {
+        if (value.isMissingNode() || value.isNull()) {
+            return "-";
+        }
+        if (field.endsWith("at-ms")) {
+            return Instant.ofEpochMilli(value.asLong()).toString();
+        }
+        return Terminal.safe(value.isValueNode() ? value.asText() : value.toString());
+    }
+}

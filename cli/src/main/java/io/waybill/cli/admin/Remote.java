@@ -1,0 +1,41 @@
+package io.waybill.cli.admin;
+
+import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** The options of a command that calls a running cluster. */
+final class Remote extends Output {
+    @Option(
+            names = "--uri",
+            split = ",",
+            paramLabel = "URI",
+            defaultValue = "${env:WAYBILL_URI:-http://127.0.0.1:8181}",
+            description = "Nodes to try, in order. Default: WAYBILL_URI, or http://127.0.0.1:8181.")
+    private List<URI> uris = List.of();
+
+    @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long a node has to answer.")
+    private int timeoutSeconds;
+
+    /** For a call that a healthy node answers at once. */
+    NodeClient client() {
+        return client(Duration.ofSeconds(30));
+    }
+
+    /** For a call that copies or reads a node's whole state. */
+    NodeClient patientClient() {
+        return client(Duration.ofHours(1));
+    }
+
+    private NodeClient client(Duration usualTimeout) {
+        for (URI uri : uris) {
+            if (uri.getHost() == null || !List.of("http", "https").contains(String.valueOf(uri.getScheme()))) {
+                throw new Failure("A node's URI looks like http://host:8181, not '" + uri + "'.");
+            }
+        }
+        return new NodeClient(uris, timeoutSeconds > 0 ? Duration.ofSeconds(timeoutSeconds) : usualTimeout);
+    }
+}

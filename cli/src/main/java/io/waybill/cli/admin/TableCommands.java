@@ -1,0 +1,113 @@
+package io.waybill.cli.admin;
+
+import static java.util.Comparator.comparingLong;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "table", description = "Look at tables, or bring back a dropped one.")
+public final class TableCommands {
+    private static final String TABLE = "NAMESPACE.TABLE";
+
+    @Command(description = "List the tables in a namespace and below it, or all of them.")
+    void list(@Mixin Remote remote, @Parameters(paramLabel = "NAMESPACE", arity = "0..1") @Nullable String namespace) {
+        ArrayNode rows = Output.object().arrayNode();
+        listInto(rows, remote.client(), namespace == null ? "" : namespace);
+        remote.table(rows, "table");
+    }
+
+    @Command(description = "Show a table's columns.")
+    void schema(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
+        JsonNode metadata =
+                remote.client().get(Names.tablePath(table) + "?snapshots=refs").path("metadata");
+        for (JsonNode schema : metadata.path("schemas")) {
+            if (schema.path("schema-id").equals(metadata.path("current-schema-id"))) {
+                remote.table(schema.path("fields"), "id", "name", "required", "type");
+            }
+        }
+    }
+
+    @Command(description = "Show a table's snapshots, newest first.")
+    void history(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Option(names = "--limit", paramLabel = "N", defaultValue = "20", description = "Default: 20.") int limit) {
+        if (limit < 1) {
+            throw new Failure("--limit must be at least 1.");
+        }
+        ArrayNode rows = Output.object().arrayNode();
+        remote.client()
+                .get(Names.tablePath(table))
+                .at("/metadata/snapshots")
+                .valueStream()
+                .map(TableCommands::historyRow)
+                .sorted(comparingLong((JsonNode row) -> row.path("sequence").asLong())
+                        .thenComparingLong(row -> row.path("at-ms").asLong())
+                        .reversed())
+                .limit(limit)
+                .forEach(rows::add);
+        remote.table(rows, "sequence", "snapshot-id", "at-ms", "operation", "added-rows", "total-rows", "writer");
+    }
+
+    @Command(description = "Show the busiest tables of the last minute.")
+    void top(@Mixin Remote remote) {
+        ArrayNode rows = Output.object().arrayNode();
+        for (JsonNode table : remote.client().get("/v1/admin/overview").path("tables")) {
+            ObjectNode row = rows.addObject().put("table", Names.ofTable(table));
+            row.setAll((ObjectNode) table.path("tally"));
+            row.set("writers", table.path("writers"));
+        }
+        remote.table(rows, "table", "commits", "conflicts", "replays", "longest-wait-ms");
+    }
+
+    @Command(description = "Bring back a table that was dropped in the last 24 hours.")
+    void undrop(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
+        remote.client().post(Names.tablePath(table) + "/undrop", Map.of());
+        remote.done(table + " is back.");
+    }
+
+    private static void listInto(ArrayNode rows, NodeClient client, String namespace) {
+        String encoded = Names.encodeNamespace(namespace);
+        if (!namespace.isEmpty()) {
+            forEachListed(
+                    client,
+                    "/v1/namespaces/" + encoded + "/tables?",
+                    "identifiers",
+                    table -> rows.addObject().put("table", Names.ofTable(table)).setAll((ObjectNode) table));
+        }
+        String children = namespace.isEmpty() ? "/v1/namespaces?" : "/v1/namespaces?parent=" + encoded + "&";
+        forEachListed(client, children, "namespaces", child -> listInto(rows, client, Names.ofNamespace(child)));
+    }
+
+    private static void forEachListed(NodeClient client, String query, String field, Consumer<JsonNode> action) {
+        String token = "";
+        do {
+            JsonNode page = client.get(query + "pageSize=1000&pageToken=" + Names.encode(token));
+            page.path(field).forEach(action);
+            token = page.path("next-page-token").asText("");
+        } while (!token.isEmpty());
+    }
+
+    private static JsonNode historyRow(JsonNode snapshot) {
+        JsonNode summary = snapshot.path("summary");
+        ObjectNode row = Output.object();
+        row.set("sequence", snapshot.get("sequence-number"));
+        row.set("snapshot-id", snapshot.get("snapshot-id"));
+        row.set("at-ms", snapshot.get("timestamp-ms"));
+        row.set("operation", summary.get("operation"));
+        row.set("added-rows", summary.get("added-records"));
+        row.set("total-rows", summary.get("total-records"));
+        row.set("writer", summary.get("waybill.writer"));
+        return row;
+    }
+}
