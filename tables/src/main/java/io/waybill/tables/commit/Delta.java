@@ -65,6 +65,7 @@ record Delta(
             added = except(after, identities(before));
             removed = except(before, identities(after));
             requireAnnounced(snapshot, removed, except(removed, declared));
+            requireNoneRevived(snapshot, added);
         }
         requireConsistent(snapshot, list, added, removed);
         warehouse.requireDataFiles(added.stream().map(FileEntry::path).toList());
@@ -93,10 +94,25 @@ record Delta(
     private static void requireAnnounced(SnapshotInfo snapshot, List<FileEntry> removed, List<FileEntry> undeclared) {
         long announced = requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L)
                 + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
-        boolean keepsCounts = snapshot.summary().keySet().stream().anyMatch(key -> key.endsWith("-files"));
-        if (!undeclared.isEmpty() && keepsCounts && removed.size() > announced) {
+        if (!undeclared.isEmpty() && keepsCounts(snapshot) && removed.size() > announced) {
             throw loses(snapshot, undeclared.getFirst());
         }
+    }
+
+    /** Such a list also brings back the files that other writers have deleted since. */
+    private static void requireNoneRevived(SnapshotInfo snapshot, List<FileEntry> added) {
+        long announced = requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L)
+                + requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_DELETE_FILES_PROP), 0L);
+        List<FileEntry> others = filter(added, file -> !file.wasAddedBy(snapshot.id()));
+        if (!others.isEmpty() && keepsCounts(snapshot) && added.size() > announced) {
+            throw Refusal.conflict(
+                    "Snapshot %d would bring back %s, which its parent lacks: its manifest list is out of date"
+                            .formatted(snapshot.id(), others.getFirst().path()));
+        }
+    }
+
+    private static boolean keepsCounts(SnapshotInfo snapshot) {
+        return snapshot.summary().keySet().stream().anyMatch(key -> key.endsWith("-files"));
     }
 
     private static void requireConsistent(
