@@ -172,7 +172,7 @@ final class TableWrites {
 
     private TableMetadata newTable(TableIdentifier name, JsonNode body) {
         Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", body));
-        UUID uuid = new UUID(random.nextLong() & ~0xF000L | 0x4000, random.nextLong() >>> 2 | Long.MIN_VALUE);
+        UUID uuid = new UUID((random.nextLong() & ~0xF000L) | 0x4000, (random.nextLong() >>> 2) | Long.MIN_VALUE);
         TableMetadata metadata = TableMetadata.newTableMetadata(
                 schema,
                 body.hasNonNull("partition-spec")

@@ -58,11 +58,11 @@ final class TestOperations implements TableOperations {
     @Override
     public void commit(TableMetadata base, TableMetadata metadata) {
         Reply reply = send(Operation.COMMIT_TABLE, requestFor(name, base, metadata));
-        switch (reply.status()) {
-            case 200 -> current = TestCatalog.metadata(reply);
+        current = switch (reply.status()) {
+            case 200 -> TestCatalog.metadata(reply);
             case 409 -> throw new CommitFailedException("%s", TestCatalog.text(reply));
             default -> throw new RESTException("%s", TestCatalog.text(reply));
-        }
+        };
     }
 
     @Override

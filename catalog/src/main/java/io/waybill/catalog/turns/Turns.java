@@ -185,7 +185,7 @@ public final class Turns {
     /** A writer that never comes back stalls the table for its whole turn, so turns start short and grow for a slow writer. */
     private Duration lengthFor(Claim claim) {
         Duration first = Comparators.min(Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST), LONGEST_FIRST);
-        return Comparators.min(first.multipliedBy(1L << 2 * Math.min(claim.turnsUsed, 4)), LONGEST);
+        return Comparators.min(first.multipliedBy(1L << (2 * Math.min(claim.turnsUsed, 4))), LONGEST);
     }
 
     private void await(@Nullable CompletableFuture<Void> turn) {

@@ -108,7 +108,6 @@ public final class Manifests {
                 .filter(FileEntry::isLive)
                 .iterator();
         return readAll(
-                        manifest,
                         bytes,
                         io -> ManifestFiles.read(manifest, io, table.metadata().specsById()))
                 .stream()
@@ -131,16 +130,13 @@ public final class Manifests {
                     location + " must hold only added data files, in one of the table's partition specs");
         }
         return readAll(
-                manifest,
-                bytes,
-                io -> ManifestFiles.read(manifest, io, table.metadata().specsById()));
+                bytes, io -> ManifestFiles.read(manifest, io, table.metadata().specsById()));
     }
 
     /** The live files of a delete manifest. */
     public List<DeleteFile> deleteFiles(Definition table, Manifest manifest) {
         byte[] bytes = warehouse.read(manifest.path());
         return readAll(
-                manifest,
                 bytes,
                 io -> ManifestFiles.readDeleteManifest(
                         manifest, io, table.metadata().specsById()));
@@ -172,8 +168,7 @@ public final class Manifests {
         return location.startsWith("/wb-", location.lastIndexOf('/'));
     }
 
-    private static <F extends ContentFile<F>> List<F> readAll(
-            Manifest manifest, byte[] bytes, Function<FileIO, ManifestReader<F>> open) {
+    private static <F extends ContentFile<F>> List<F> readAll(byte[] bytes, Function<FileIO, ManifestReader<F>> open) {
         return Refusal.ifInvalid(() -> {
             try (ManifestReader<F> reader =
                     open.apply(new ReadingFileIo(path -> new InMemoryInputFile(path, bytes), _ -> {}))) {
