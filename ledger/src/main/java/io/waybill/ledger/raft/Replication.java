@@ -112,7 +112,9 @@ final class Replication implements AutoCloseable {
 
     private void startEngine() {
         Checkpoints checkpoints = new Checkpoints(store);
-        if (store.timeMillis() > 0 && store.appliedIndex() == 0 && !Files.exists(directory.raft())) {
+        boolean prefilled = store.appliedIndex() == 0
+                && (store.timeMillis() > 0 || store.stats().keys() > 0);
+        if (prefilled && !Files.exists(directory.raft())) {
             beginRestoredLog(checkpoints);
         }
         checkState(
