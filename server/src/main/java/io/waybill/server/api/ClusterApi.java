@@ -13,7 +13,10 @@ import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
 import io.waybill.server.routing.Liveness;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -108,7 +111,12 @@ public final class ClusterApi {
             throw new Rejection(Problem.BAD_REQUEST, "A backup's name is up to 100 letters, digits, '.', '_' or '-'");
         }
         Path directory = backups.resolve(name).toAbsolutePath();
-        ledger.backup(directory);
+        try {
+            Files.createDirectories(backups);
+            ledger.backup(directory);
+        } catch (IOException | UncheckedIOException e) {
+            throw new Rejection(Problem.INTERNAL, "Cannot save a backup in %s: %s".formatted(backups, e));
+        }
         return object().put("directory", directory.toString());
     }
 
