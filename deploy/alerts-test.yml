@@ -1,0 +1,34 @@
+# promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: A healthy cluster raises nothing, even through one election
+    interval: 1m
+    input_series:
+      - {series: 'waybill_has_leader{job="waybill", instance="a"}', values: 1 0 1x20}
+      - {series: 'waybill_has_leader{job="waybill", instance="b"}', values: 1x22}
+      - {series: 'waybill_ready{job="waybill", instance="a"}', values: 1 0 1x20}
+      - {series: 'waybill_term{job="waybill", instance="a"}', values: 1 2x21}
+      - {series: 'waybill_requests_seconds_count{job="waybill", outcome="unknown"}', values: 0 3x21}
+      - {series: 'waybill_requests_seconds_count{job="waybill", outcome="shed"}', values: 0 9x21}
+      - {series: 'waybill_disk_free_bytes{job="waybill", instance="a"}', values: 50x22}
+      - {series: 'waybill_disk_total_bytes{job="waybill", instance="a"}', values: 100x22}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[20m])', eval_time: 20m, exp_samples: []}
+
+  - name: A cluster with every trouble raises every alert
+    interval: 1m
+    input_series:
+      - {series: 'waybill_has_leader{job="waybill", instance="a"}', values: 0+0x22}
+      - {series: 'up{job="waybill", instance="b"}', values: 0+0x22}
+      - {series: 'waybill_term{job="waybill", instance="a"}', values: 1+1x22}
+      - {series: 'waybill_requests_seconds_count{job="waybill", outcome="unknown"}', values: 0+5x22}
+      - {series: 'waybill_requests_seconds_count{job="waybill", outcome="shed"}', values: 0+5x22}
+      - {series: 'waybill_writer_wait_seconds_bucket{job="waybill", le="1.0"}', values: 0+90x22}
+      - {series: 'waybill_writer_wait_seconds_bucket{job="waybill", le="3.0"}', values: 0+100x22}
+      - {series: 'waybill_writer_wait_seconds_bucket{job="waybill", le="+Inf"}', values: 0+100x22}
+      - {series: 'waybill_disk_free_bytes{job="waybill", instance="a"}', values: 10x22}
+      - {series: 'waybill_disk_total_bytes{job="waybill", instance="a"}', values: 100x22}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 20m
+        exp_samples: [{value: 7}]

@@ -1,0 +1,51 @@
+# Prometheus alert rules. They expect one scrape job for each cluster, with a name that starts with "waybill".
+groups:
+  - name: waybill
+    rules:
+      - alert: WaybillNoLeader
+        expr: max by (job) (waybill_has_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No node has a leader, so commits and loads are refused. Bring back a majority of the voters.
+
+      - alert: WaybillNodeNotServing
+        expr: up{job=~"waybill.*"} == 0 or waybill_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready. `waybill cluster status` and its log say why."
+
+      - alert: WaybillFrequentElections
+        expr: max by (job) (delta(waybill_term[15m])) >= 4
+        labels: {severity: warning}
+        annotations:
+          summary: Four or more elections in 15 minutes. Look for a slow disk, long pauses or a poor network.
+
+      - alert: WaybillUnknownOutcomes
+        expr: sum by (job) (rate(waybill_requests_seconds_count{outcome="unknown"}[2m])) > 0
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: Requests are ending in 5xx. Check the object store and the nodes' logs.
+
+      - alert: WaybillOverloaded
+        expr: sum by (job) (rate(waybill_requests_seconds_count{outcome="shed"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Changes are being turned away with 429. Add a non-voting node.
+
+      - alert: WaybillWritersWaiting
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(waybill_writer_wait_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One commit in a hundred waits over a second. `waybill table top` shows where.
+
+      - alert: WaybillDiskFilling
+        expr: waybill_disk_free_bytes / waybill_disk_total_bytes < 0.15
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has under 15% of its disk left. A node halts when its disk is full."
