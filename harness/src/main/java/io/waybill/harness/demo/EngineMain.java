@@ -3,6 +3,7 @@ package io.waybill.harness.demo;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
 import org.apache.iceberg.rest.RESTCatalog;
@@ -14,9 +15,12 @@ final class EngineMain {
     private EngineMain() {}
 
     public static void main(String[] args) throws Exception {
-        Engine engine = Engine.valueOf(args[0]);
-        URI uri = URI.create(args[1]);
-        Path dir = Path.of(args[2]);
+        run(Engine.valueOf(args[0]), URI.create(args[1]), Path.of(args[2]));
+        System.exit(0);
+    }
+
+    /** Fails as soon as one writer does. */
+    static void run(Engine engine, URI uri, Path dir) throws InterruptedException, ExecutionException {
         var writers = new ExecutorCompletionService<Boolean>(Executors.newVirtualThreadPerTaskExecutor());
         for (int number = 1; number <= engine.writers(); number++) {
             String name = engine.label() + number;
@@ -34,6 +38,5 @@ final class EngineMain {
         for (int i = 0; i < engine.writers(); i++) {
             writers.take().get();
         }
-        System.exit(0);
     }
 }

@@ -1,0 +1,75 @@
+package io.waybill.harness.operations;
+
+import static io.waybill.harness.operations.Operator.program;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import org.awaitility.core.ConditionFactory;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** Headless Chromium on a node's console. */
+final class Browser implements AutoCloseable {
+    private final ChromeDriver driver;
+
+    Browser(URI node) {
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(program("chromium").toFile())
+                .addArguments("--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync")
+                .addArguments("--disable-background-networking", "--disable-component-update");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        ChromeDriverService service = new ChromeDriverService.Builder()
+                .usingDriverExecutable(program("chromedriver").toFile())
+                .build();
+        driver = new ChromeDriver(service, options);
+        driver.get(node.toString());
+    }
+
+    Browser follow(String linkText) {
+        patiently()
+                .untilAsserted(
+                        () -> driver.findElement(By.partialLinkText(linkText)).click());
+        return this;
+    }
+
+    Browser submit(String field, String text) {
+        WebElement input = driver.findElement(By.name(field));
+        input.clear();
+        input.sendKeys(text, Keys.ENTER);
+        return this;
+    }
+
+    /** Waits for the page to show these, and checks that no name has become an element. */
+    void awaitText(String... expected) {
+        patiently()
+                .untilAsserted(
+                        () -> assertThat(driver.findElement(By.tagName("body")).getText())
+                                .contains(expected));
+        assertThat(driver.findElements(By.id("injected"))).isEmpty();
+    }
+
+    List<LogEntry> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private static ConditionFactory patiently() {
+        return await().atMost(Duration.ofSeconds(50)).ignoreExceptionsInstanceOf(WebDriverException.class);
+    }
+}

@@ -1,0 +1,200 @@
+package io.waybill.harness.operations;
+
+import static io.waybill.harness.operations.Operator.program;
+import static io.waybill.harness.operations.Operator.waybill;
+import static org.apache.iceberg.types.Types.NestedField.optional;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.LocalCluster;
+import io.waybill.protocol.Headers;
+import io.waybill.protocol.Keys;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The CLI, the metrics and the console on one cluster, some of whose names would be markup if they were allowed to. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class LookingInTest {
+    private static final String MARKUP = "<i id=injected>a&amp;b";
+    private static final Schema SCHEMA = new Schema(optional(1, MARKUP, Types.StringType.get(), "\033[2J"));
+    private static final Namespace DEPOT = Namespace.of("depot");
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final RESTCatalog catalog = new RESTCatalog();
+    private LocalCluster cluster;
+    private Operator operator;
+
+    @BeforeAll
+    void start(@TempDir Path dir) {
+        cluster = LocalCluster.in(dir).start();
+        operator = new Operator(cluster.uris().getFirst());
+        catalog.initialize("local", cluster.clientProperties());
+        catalog.createNamespace(DEPOT);
+        catalog.createNamespace(Namespace.of("depot", "v1.2"));
+        catalog.createTable(TableIdentifier.of("depot", "v1.2", MARKUP + "\033[2J"), SCHEMA);
+    }
+
+    @AfterAll
+    void stop() throws Exception {
+        catalog.close();
+        cluster.close();
+    }
+
+    @Test
+    void theCliShowsTheClusterItsTablesAndItsKeys() throws Exception {
+        UUID key = commitTwiceAndConflict("pallets");
+        long snapshot = snapshotOf("pallets");
+
+        assertThat(operator.run("cluster", "status").output())
+                .containsOnlyOnce("leader")
+                .contains("n3", "ready");
+        assertThat(operator.run("table", "list").output())
+                .contains("depot.pallets", "depot.v1\\.2." + MARKUP + "\\u001b[2J")
+                .doesNotContain("\033");
+        assertThat(operator.run("table", "schema", "depot.pallets").output()).contains(MARKUP, "string");
+        assertThat(operator.json("table", "history", "depot.pallets", "--limit", 1)
+                        .findValuesAsText("snapshot-id"))
+                .containsExactly("" + snapshot);
+        assertThat(operator.run("key", key).output()).contains("committed", "" + snapshot);
+
+        JsonNode pallets = await().atMost(Duration.ofSeconds(50))
+                .until(
+                        () -> operator.json("table", "top")
+                                .valueStream()
+                                .filter(row -> row.path("table").asText().equals("depot.pallets")
+                                        && row.path("conflicts").asInt() == 1)
+                                .toList(),
+                        rows -> !rows.isEmpty())
+                .getFirst();
+        assertThat(pallets.path("commits").asInt()).isEqualTo(2);
+        assertThat(pallets.path("replays").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void theCliSaysWhatWentWrongAndTriesTheNextNode() {
+        String nobody = "http://127.0.0.1:" + cluster.ports().spare(1);
+        assertThat(waybill("member", "list", "--uri", nobody + "," + operator.node())
+                        .output())
+                .contains("n1");
+        assertThat(waybill("member", "list", "--uri", nobody).error()).contains("No node answers at " + nobody);
+        assertThat(waybill("member", "list", "--uri", "localhost:8181").error()).contains("looks like http://");
+        assertThat(operator.run("table", "history", "depot.absent").error()).contains("absent");
+        assertThat(operator.run("key", "12345").error()).contains("UUIDv7");
+        assertThat(operator.run("member", "add", "n9").error()).contains("id=host:httpPort:raftPort");
+        assertThat(waybill("backup", "verify", cluster.dir().resolve("absent")).error())
+                .contains("not a sound backup");
+    }
+
+    @Test
+    void aDroppedTableComesBackWithItsHistory() throws Exception {
+        commitTwiceAndConflict("crates");
+        long snapshot = snapshotOf("crates");
+        catalog.dropTable(TableIdentifier.of(DEPOT, "crates"), true);
+        assertThatThrownBy(() -> snapshotOf("crates")).isInstanceOf(NoSuchTableException.class);
+
+        operator.run("table", "undrop", "depot.crates").output();
+
+        assertThat(snapshotOf("crates")).isEqualTo(snapshot);
+    }
+
+    @Test
+    void prometheusAcceptsTheMetricsAndEveryAlertNamesOneThatExists() throws Exception {
+        commitTwiceAndConflict("drums");
+        HttpRequest scrape =
+                HttpRequest.newBuilder(operator.node().resolve("/metrics")).build();
+        String metrics = http.send(scrape, BodyHandlers.ofString()).body();
+        Path alerts = Operator.CHECKOUT.resolve("deploy/alerts.yml");
+
+        assertThat(metrics)
+                .containsPattern("waybill_requests_seconds_count\\{operation=\"append\",outcome=\"conflict\"} [1-9]")
+                .contains("waybill_ready 1");
+        assertThat(Pattern.compile("waybill_\\w+")
+                        .matcher(Files.readString(alerts))
+                        .results()
+                        .map(MatchResult::group))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).containsPattern("\n" + name + "[ {]"));
+        new Shell(alerts.getParent(), Map.of())
+                .run(program("promtool"), "test", "rules", "alerts-test.yml")
+                .output();
+    }
+
+    @Test
+    void theConsoleShowsTheClusterItsTablesAndItsKeys() throws Exception {
+        UUID key = commitTwiceAndConflict("parcels");
+        String snapshot = "" + snapshotOf("parcels");
+        try (Browser browser = new Browser(operator.node())) {
+            browser.awaitText("3 of 3", "leader", "depot.parcels", "writer " + MARKUP);
+            browser.follow("depot.parcels").awaitText("2 of 2 snapshots", snapshot, MARKUP, "writer " + MARKUP);
+            browser.follow("depot").follow("v1.2").follow(MARKUP).awaitText("No snapshots yet");
+            browser.submit("key", key.toString()).awaitText("committed", snapshot);
+            assertThat(browser.errors()).isEmpty();
+            browser.submit("key", MARKUP).awaitText("UUIDv7");
+        }
+    }
+
+    /** Creates a table, and sends it two commits, a replay and a conflict. Returns the second commit's key. */
+    private UUID commitTwiceAndConflict(String table) throws Exception {
+        catalog.createTable(TableIdentifier.of(DEPOT, table), SCHEMA);
+        UUID second = newKey();
+        assertThat(append(table, newKey(), "{}")).isEqualTo(200);
+        assertThat(append(table, second, "{}")).isEqualTo(200);
+        assertThat(append(table, second, "{}")).isEqualTo(200);
+        assertThat(append(
+                        table,
+                        newKey(),
+                        "{\"requirements\": [{\"type\": \"assert-current-schema-id\", \"current-schema-id\": 7}]}"))
+                .isEqualTo(409);
+        return second;
+    }
+
+    private int append(String table, UUID key, String body) throws Exception {
+        URI uri = operator.node().resolve("/v1/namespaces/depot/tables/" + table + "/append");
+        HttpRequest request = HttpRequest.newBuilder(uri)
+                .headers(
+                        Headers.KEY,
+                        key.toString(),
+                        Headers.CLIENT,
+                        "writer " + MARKUP,
+                        "Content-Type",
+                        "application/json")
+                .POST(BodyPublishers.ofString(body))
+                .build();
+        return http.send(request, BodyHandlers.discarding()).statusCode();
+    }
+
+    private long snapshotOf(String table) {
+        return catalog.loadTable(TableIdentifier.of(DEPOT, table))
+                .currentSnapshot()
+                .snapshotId();
+    }
+
+    private static UUID newKey() {
+        return Keys.mint(System.currentTimeMillis(), new Random());
+    }
+}

@@ -1,0 +1,117 @@
+package io.waybill.harness.operations;
+
+import static io.waybill.harness.operations.Operator.waybill;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.JavaProcess;
+import io.waybill.cli.LocalCluster;
+import io.waybill.cli.LocalService;
+import io.waybill.cli.Main;
+import io.waybill.cli.Ports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UpAndDownTest {
+    private final Ports ports = Ports.claimFree();
+
+    @TempDir
+    Path dir;
+
+    @AfterEach
+    void killLeftovers() {
+        LocalCluster.in(dir).build().close();
+    }
+
+    @Test
+    void upStartsOnlyWhatIsNotRunningAndDownKeepsTheData() throws IOException {
+        waybill("up", "--dir", dir, "--port", ports.first(), "--detach").output();
+        JsonNode before = clusterJson().path("nodes");
+        try (RESTCatalog catalog = connect()) {
+            catalog.createNamespace(Namespace.of("kept"));
+        }
+        ProcessHandle n2 = ProcessHandle.of(before.at("/1/pid").asLong()).orElseThrow();
+        n2.destroyForcibly();
+        n2.onExit().join();
+
+        waybill("up", "--dir", dir, "--nodes", 4, "--detach").output();
+        JsonNode after = clusterJson().path("nodes");
+        assertThat(after.findValuesAsText("id")).containsExactly("n1", "n2", "n3", "n4");
+        assertThat(after.get(0)).isEqualTo(before.get(0));
+        assertThat(after.at("/1/pid")).isNotEqualTo(before.at("/1/pid"));
+        assertThat(Path.of(after.at("/3/data").asText())).isNotEmptyDirectory();
+        assertThat(waybill("up", "--dir", dir, "--port", ports.first() + 1).error())
+                .contains("was made with --port");
+
+        waybill("down", "--dir", dir).output();
+        assertThat(clusterJson().findValues("pid"))
+                .noneMatch(pid -> ProcessHandle.of(pid.asLong()).isPresent());
+        waybill("up", "--dir", dir, "--detach").output();
+        try (RESTCatalog catalog = connect()) {
+            assertThat(catalog.listNamespaces()).containsExactly(Namespace.of("kept"));
+        }
+    }
+
+    @Test
+    void aPortInUseIsNamedAndNothingStarts() throws IOException {
+        try (var taken = new ServerSocket(ports.raft(3), 1, InetAddress.ofLiteral(Ports.HOST))) {
+            assertThat(waybill("up", "--dir", dir, "--port", ports.first(), "--detach")
+                            .error())
+                    .contains("Port " + taken.getLocalPort(), "n3", "--port");
+        }
+        assertThat(LocalCluster.in(dir).build().blob().isRunning()).isFalse();
+    }
+
+    @Test
+    void downLeavesAloneAProcessThatNowHasANodesPid() throws IOException {
+        Process stranger = new ProcessBuilder("sleep", "60").start();
+        try {
+            String entry =
+                    "{\"id\": \"n1\", \"uri\": \"http://x\", \"pid\": %d, \"data\": \"\"}".formatted(stranger.pid());
+            Files.writeString(
+                    dir.resolve("cluster.json"),
+                    "{\"nodes\": [%s], \"port\": %d, \"voters\": 1}".formatted(entry, ports.first()));
+            waybill("down", "--dir", dir).output();
+            assertThat(stranger.isAlive()).isTrue();
+        } finally {
+            stranger.destroy();
+        }
+    }
+
+    @Test
+    void aClusterInTheForegroundDiesWithItsParent() {
+        String[] up = {"up", "--nodes", "1", "--dir", dir.toString(), "--port", "" + ports.first()};
+        JavaProcess parent = JavaProcess.tethered(dir.resolve("parent"), List.of(), Main.class, up);
+        parent.start();
+        await().atMost(Duration.ofMinutes(2)).until(() -> parent.logTail().contains("Ready"));
+        LocalCluster cluster = LocalCluster.in(dir).build();
+        List<LocalService> children = List.of(cluster.blob(), cluster.node("n1"));
+        assertThat(children).allMatch(LocalService::isRunning);
+
+        parent.kill();
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> children.stream().noneMatch(LocalService::isRunning));
+    }
+
+    private JsonNode clusterJson() throws IOException {
+        return JsonUtil.mapper().readTree(dir.resolve("cluster.json").toFile());
+    }
+
+    private RESTCatalog connect() throws IOException {
+        RESTCatalog catalog = new RESTCatalog();
+        catalog.initialize("local", JsonUtil.getStringMap("client", clusterJson()));
+        return catalog;
+    }
+}
