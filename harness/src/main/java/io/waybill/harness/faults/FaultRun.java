@@ -1,5 +1,10 @@
 package io.waybill.harness.faults;
 
+import io.waybill.cli.ClusterPlan;
+import java.nio.file.Path;
+import io.waybill.harness.faults.node.FaultyNode;
+import io.waybill.harness.faults.node.PlantedBug;
+
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,6 +34,11 @@ import java.util.function.Consumer;
 
 /** One run: load, faults, a last round of retries, and the check. */
 record FaultRun(long seed, int rate, PrintWriter progress) {
+    /** Nodes that restart every few seconds would spend most of their CPU on the optimizing compiler. */
+    static ClusterPlan plan(Path dir, PlantedBug bug) {
+        return FaultyNode.plan(dir, bug).jvmOptions("-XX:TieredStopAtLevel=1", "-Xmx1g");
+    }
+
     Report inflict(LocalCluster cluster, List<Fault> faults) {
         return run(cluster.uris(), faults.size(), (network, history) -> {
             Stage stage = new Stage(cluster, network, history, seed);

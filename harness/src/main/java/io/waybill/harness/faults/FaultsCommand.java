@@ -60,7 +60,7 @@ public final class FaultsCommand implements Callable<Integer> {
         FaultRun run = new FaultRun(seed, rate, new PrintWriter(System.out, true, System.out.charset()));
         Report report;
         if (uris.isEmpty()) {
-            try (LocalCluster cluster = FaultyNode.plan(dir, bug).nodes(nodes).start()) {
+            try (LocalCluster cluster = FaultRun.plan(dir, bug).nodes(nodes).start()) {
                 report = run.inflict(cluster, Fault.deal(kinds, faults, seed));
             }
         } else {

@@ -60,7 +60,7 @@ class FaultsTest {
     }
 
     private Report run(PlantedBug bug, List<Fault> faults) {
-        try (LocalCluster cluster = FaultyNode.plan(dir, bug).start()) {
+        try (LocalCluster cluster = FaultRun.plan(dir, bug).start()) {
             return new FaultRun(1, RATE, new PrintWriter(System.out, true, System.out.charset()))
                     .inflict(cluster, faults);
         }

@@ -21,7 +21,7 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
     void append() {
         Table table = load();
         String row = site.newRow();
-        DataFile file = RowFiles.write(table, random.nextInt(RowFiles.PARTITIONS), List.of(row));
+        DataFile file = RowFiles.write(table, RowFiles.anyPartition(random), List.of(row));
         var append = random.nextBoolean() ? table.newAppend() : table.newFastAppend();
         site.believe(client + " append", row, List.of(name), commit(table, append.appendFile(file), file));
     }
@@ -29,13 +29,12 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
     /** Replaces a partition with its own rows and one more. If that wins on a stale base, rows are lost. */
     void overwrite() {
         Table table = load();
-        int partition = random.nextInt(RowFiles.PARTITIONS);
-        Expression filter = Expressions.equal("part", partition);
+        Expression filter = Expressions.equal("part", RowFiles.QUIET_PARTITION);
         long base = table.currentSnapshot().snapshotId();
         String row = site.newRow();
         List<String> rows = new ArrayList<>(RowFiles.read(table, files(table, base, filter)));
         rows.add(row);
-        DataFile file = RowFiles.write(table, partition, rows);
+        DataFile file = RowFiles.write(table, RowFiles.QUIET_PARTITION, rows);
         var overwrite = table.newOverwrite()
                 .overwriteByRowFilter(filter)
                 .addFile(file)
@@ -48,7 +47,7 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
 
     void compact() {
         Table table = load();
-        int partition = random.nextInt(RowFiles.PARTITIONS);
+        int partition = RowFiles.anyPartition(random);
         long base = table.currentSnapshot().snapshotId();
         List<DataFile> small = files(table, base, Expressions.equal("part", partition));
         if (small.size() > 1) {

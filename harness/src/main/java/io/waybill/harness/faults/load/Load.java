@@ -51,6 +51,12 @@ public final class Load {
 
     private static final int MAX_IN_FLIGHT = 400;
 
+    static {
+        // The client libraries log each failure with a stack trace, and here failures are the point.
+        System.setProperty("org.slf4j.simpleLogger.log.org.apache", "off");
+        System.setProperty("org.slf4j.simpleLogger.log.io.waybill.client", "off");
+    }
+
     private final Site site;
     private final Administrator administrator;
     private final List<Catalog> stockClients;

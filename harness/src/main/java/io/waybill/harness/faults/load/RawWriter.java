@@ -111,7 +111,7 @@ record RawWriter(Catalog catalog, Site site, RandomGenerator random) {
     }
 
     private DataFile write(Table table, String row) {
-        return RowFiles.write(table, random.nextInt(RowFiles.PARTITIONS), List.of(row));
+        return RowFiles.write(table, RowFiles.anyPartition(random), List.of(row));
     }
 
     private static Belief belief(Answer answer) {

@@ -23,7 +23,7 @@ record ResumingWriter(WaybillCatalog catalog, Site site, String name) {
     private boolean append(String row, UUID key) {
         try {
             WaybillTable table = catalog.table(site.identifier(name));
-            DataFile file = RowFiles.write(table, 0, List.of(row));
+            DataFile file = RowFiles.write(table, 1, List.of(row));
             table.under(Commit.resume(key)).newFastAppend().appendFile(file).commit();
             return true;
         } catch (RuntimeException unknown) {

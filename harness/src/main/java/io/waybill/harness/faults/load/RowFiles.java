@@ -1,5 +1,7 @@
 package io.waybill.harness.faults.load;
 
+import java.util.random.RandomGenerator;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
@@ -22,7 +24,10 @@ import org.apache.iceberg.types.Types;
 
 /** Data files with one row a line. The catalog never opens a data file, so Parquet would only cost time. */
 final class RowFiles {
-    static final int PARTITIONS = 4;
+    /** Gets few appends, so that overwrites of it sometimes conflict and sometimes land. */
+    static final int QUIET_PARTITION = 0;
+
+
     static final Schema SCHEMA = new Schema(
             Types.NestedField.required(1, "part", Types.IntegerType.get()),
             Types.NestedField.required(2, "row", Types.StringType.get()));
@@ -30,6 +35,10 @@ final class RowFiles {
             PartitionSpec.builderFor(SCHEMA).identity("part").build();
 
     private RowFiles() {}
+
+    static int anyPartition(RandomGenerator random) {
+        return random.nextInt(20) == 0 ? QUIET_PARTITION : random.nextInt(1, 4);
+    }
 
     static DataFile write(Table table, int partition, List<String> rows) {
         String location = table.locationProvider().newDataLocation(UUID.randomUUID() + ".rows");
