@@ -19,6 +19,7 @@ import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableNames;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
+import io.waybill.catalog.views.Views;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
@@ -59,6 +60,7 @@ public final class Catalog {
     private final Turns turns;
     private final TableWrites writes;
     private final TableReads reads;
+    private final Views views;
     private final Janitor janitor;
 
     /** @param toOwner serves a request of the catalog's own at the owner of its table */
@@ -72,6 +74,7 @@ public final class Catalog {
         Pipeline pipeline = new Pipeline(ledger, warehouse, turns, platform, settings.cacheBytes() * 2 / 3);
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, platform.random());
         this.reads = new TableReads(ledger, pipeline, turns, warehouse);
+        this.views = new Views(ledger, warehouse, platform.random());
         this.janitor = new Janitor(ledger, pipeline, warehouse);
     }
 
@@ -123,6 +126,9 @@ public final class Catalog {
             case LOAD_CHANGES -> reads.changes(request);
             case TABLE_EXISTS -> reads.exists(request);
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
+            case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
+            case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));
+            case VIEW_EXISTS -> synced(rows -> Views.exists(rows, request.table()));
             case LIST_NAMESPACES -> synced(rows -> Namespaces.list(rows, request));
             case LOAD_NAMESPACE -> synced(rows -> Namespaces.load(rows, request.namespace()));
             case NAMESPACE_EXISTS -> synced(rows -> Namespaces.exists(rows, request.namespace()));
@@ -144,6 +150,9 @@ public final class Catalog {
     }
 
     private Decision propose(Request request, Body body, Ticket ticket) {
+        if (request.caller().denial() != null) {
+            throw new Refusal(Problem.FORBIDDEN, request.caller().denial());
+        }
         Function<Function<Transaction, Outcome>, Decision> transact = work -> decider.transact(ticket, work);
         return switch (request.operation()) {
             case APPEND -> writes.append(request, body.require(), ticket);
@@ -157,6 +166,11 @@ public final class Catalog {
                 transact.apply(
                         rows -> TableNames.drop(rows, request.table(), request.flag("purgeRequested"), ledger.now()));
             case UNDROP_TABLE -> transact.apply(rows -> TableNames.undrop(rows, request.table(), ledger));
+            case CREATE_VIEW -> transact.apply(rows -> views.create(rows, request, body.require()));
+            case REGISTER_VIEW -> transact.apply(rows -> views.register(rows, request, body.require()));
+            case REPLACE_VIEW -> transact.apply(rows -> views.replace(rows, request, body.require()));
+            case RENAME_VIEW -> transact.apply(rows -> Views.rename(rows, body.require()));
+            case DROP_VIEW -> transact.apply(rows -> Views.drop(rows, request.table()));
             case CREATE_NAMESPACE -> transact.apply(rows -> Namespaces.create(rows, body.require()));
             case UPDATE_NAMESPACE ->
                 transact.apply(rows -> Namespaces.update(rows, request.namespace(), body.require()));

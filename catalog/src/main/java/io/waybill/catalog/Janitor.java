@@ -18,6 +18,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Expiry;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.state.Definition;
@@ -140,7 +141,8 @@ final class Janitor {
             if (dropped.purge()) {
                 String json = new String(Segment.join(MetadataJson.whole(table)), UTF_8);
                 CatalogUtil.dropTableData(
-                        warehouse.asFileIo(),
+                        // Files elsewhere may be another table's too.
+                        warehouse.asFileIo(Territory.of(table.definition().metadata())),
                         TableMetadataParser.fromJson(table.head().file(), json));
             }
         }

@@ -21,6 +21,14 @@ public enum Operation {
     RENAME_TABLE(true),
     DROP_TABLE(true),
     UNDROP_TABLE(true),
+    LIST_VIEWS(false),
+    CREATE_VIEW(true),
+    REGISTER_VIEW(true),
+    VIEW_EXISTS(false),
+    LOAD_VIEW(false),
+    REPLACE_VIEW(true),
+    RENAME_VIEW(true),
+    DROP_VIEW(true),
     LOOK_UP_KEY(false),
     /** Between nodes only: takes, ends or books a turn at a table's owner. */
     TURN(false);

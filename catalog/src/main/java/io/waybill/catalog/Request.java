@@ -23,6 +23,10 @@ public record Request(
         return TableIdentifier.of(namespace, name);
     }
 
+    public Request by(Caller other) {
+        return new Request(operation, namespace, name, parameters, body, other);
+    }
+
     /** Whether a parameter is true, in any letter case. */
     public boolean flag(String parameter) {
         return Boolean.parseBoolean(parameters.get(parameter));

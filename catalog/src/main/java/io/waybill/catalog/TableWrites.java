@@ -10,6 +10,7 @@ import io.waybill.catalog.keys.Decider;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
+import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.owner.Commit;
@@ -17,12 +18,15 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.owner.TableChange;
 import io.waybill.catalog.owner.TableChange.Naming;
 import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Append;
 import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Confined;
 import io.waybill.tables.commit.Import;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.StandardCommit;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
@@ -30,10 +34,8 @@ import io.waybill.tables.state.Definition;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -47,13 +49,11 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.util.JsonUtil;
-import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the requests that make a new version of a table into commits. */
 final class TableWrites {
     private static final int MAX_TABLES_IN_TRANSACTION = 1000;
-    private static final Pattern UNSAFE_IN_PATH = Pattern.compile("[^A-Za-z0-9_-]");
 
     private final Ledger ledger;
     private final Decider decider;
@@ -119,7 +119,8 @@ final class TableWrites {
         Change append =
                 new Append(body, !Boolean.FALSE.equals(request.caller().rebase()), random, snapshots, manifests);
         List<TableChange> changes = List.of(new TableChange(request.table(), Naming.KEEP, append));
-        return pipeline.commit(new Commit(ticket, request.caller().client(), changes, manifests, false));
+        return pipeline.commit(
+                new Commit(ticket, request.caller().client(), confined(request, changes), manifests, false));
     }
 
     Decision create(Request request, JsonNode body, Ticket ticket) {
@@ -133,6 +134,9 @@ final class TableWrites {
                     false);
         }
         warehouse.requireDirectory(metadata.location());
+        if (request.caller().confined()) {
+            homeOf(name, metadata).requireCovers(Territory.of(metadata));
+        }
         return decider.transact(ticket, transaction -> {
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
@@ -153,7 +157,26 @@ final class TableWrites {
     }
 
     private Decision commit(Request request, Ticket ticket, List<TableChange> changes, boolean aged) {
-        return pipeline.commit(new Commit(ticket, request.caller().client(), changes, new Uploads(warehouse), aged));
+        return pipeline.commit(new Commit(
+                ticket, request.caller().client(), confined(request, changes), new Uploads(warehouse), aged));
+    }
+
+    private List<TableChange> confined(Request request, List<TableChange> changes) {
+        if (!request.caller().confined()) {
+            return changes;
+        }
+        return changes.stream()
+                .map(it -> new TableChange(
+                        it.name(), it.naming(), new Confined(it.change(), table -> homeOf(it.name(), table))))
+                .toList();
+    }
+
+    /** A staged table brings its own UUID, and another table's UUID would give it that table's home. */
+    private Territory homeOf(TableIdentifier name, TableMetadata table) {
+        if (ledger.rows().get(Names.uuidKey(table.uuid())) != null) {
+            throw new Refusal(Problem.FORBIDDEN, "Another table has the UUID " + table.uuid());
+        }
+        return new Territory(Homes.of(name, table.uuid(), ledger.rows(), warehouse), Map.of());
     }
 
     private TableChange standard(
@@ -163,7 +186,7 @@ final class TableWrites {
                 ? _ -> header
                 : Namespaces.enables(ledger.rows(), name.namespace(), StandardCommit.REBASE_ENABLED);
         StandardCommit change = new StandardCommit(update, consent, needsFile, snapshots);
-        return new TableChange(name, change.createsTable() ? Naming.CREATE : Naming.KEEP, change);
+        return new TableChange(name, change.createsTable() ? Naming.ASSERT_CREATE : Naming.KEEP, change);
     }
 
     private static TableIdentifier nameIn(Request request, JsonNode body) {
@@ -172,7 +195,7 @@ final class TableWrites {
 
     private TableMetadata newTable(TableIdentifier name, JsonNode body) {
         Schema schema = SchemaParser.fromJson(JsonUtil.get("schema", body));
-        UUID uuid = new UUID((random.nextLong() & ~0xF000L) | 0x4000, (random.nextLong() >>> 2) | Long.MIN_VALUE);
+        String uuid = Homes.newUuid(random);
         TableMetadata metadata = TableMetadata.newTableMetadata(
                 schema,
                 body.hasNonNull("partition-spec")
@@ -181,32 +204,18 @@ final class TableWrites {
                 body.path("write-order").path("fields").isEmpty()
                         ? SortOrder.unsorted()
                         : SortOrderParser.fromJson(schema, withId(body.get("write-order"), "order-id", 1)),
-                requireNonNullElse(JsonUtil.getStringOrNull("location", body), defaultLocation(name, uuid)),
+                requireNonNullElse(
+                        JsonUtil.getStringOrNull("location", body), Homes.of(name, uuid, ledger.rows(), warehouse)),
                 body.hasNonNull("properties") ? JsonUtil.getStringMap("properties", body) : Map.of());
         checkArgument(
                 metadata.formatVersion() >= 1 && metadata.formatVersion() <= Definition.MAX_FORMAT_VERSION,
                 "Format version %s is not supported",
                 metadata.formatVersion());
-        return TableMetadata.buildFrom(metadata).assignUUID(uuid.toString()).build();
+        return TableMetadata.buildFrom(metadata).assignUUID(uuid).build();
     }
 
     /** The protocol leaves these ids to the catalog, but Iceberg's parsers ask for them. */
     private static JsonNode withId(JsonNode node, String field, int id) {
         return node.<ObjectNode>deepCopy().put(field, id);
-    }
-
-    /** Readable, but unique by the UUID, so that drops, renames and odd names cannot make two tables meet. */
-    private String defaultLocation(TableIdentifier name, UUID uuid) {
-        String parent = Namespaces.inherited(ledger.rows(), name.namespace(), "location");
-        return (parent != null && warehouse.contains(parent)
-                        ? LocationUtil.stripTrailingSlash(parent)
-                        : warehouse.root() + "/" + safe(name.namespace().toString()))
-                + "/" + safe(name.name()) + "-" + uuid.toString().replace("-", "");
-    }
-
-    private static String safe(String name) {
-        return UNSAFE_IN_PATH
-                .matcher(name.substring(0, Math.min(name.length(), 64)))
-                .replaceAll("_");
     }
 }

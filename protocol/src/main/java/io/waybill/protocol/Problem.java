@@ -19,7 +19,10 @@ public enum Problem {
     ALREADY_COMMITTED(422, "AlreadyCommittedException"),
     OVERLOADED(429, "TooManyRequestsException"),
     INTERNAL(500, "ServiceFailureException"),
-    UNAVAILABLE(503, "ServiceUnavailableException");
+    UNAVAILABLE(503, "ServiceUnavailableException"),
+    ILLEGAL_ARGUMENT(400, "IllegalArgumentException"),
+    /** A change came with a token that does not hold. Unlike a 401, this makes no client delete its files. */
+    TOKEN_REFUSED(419, "AuthenticationTimeoutException");
 
     private final int status;
     private final String type;
@@ -40,6 +43,6 @@ public enum Problem {
 
     /** Whether the request is refused for good. Otherwise it may be sent again, and may even have landed. */
     public boolean isFinal() {
-        return status < 429;
+        return status < 429 && this != TOKEN_REFUSED;
     }
 }

@@ -92,12 +92,30 @@ public final class Names {
         requireNamespace(transaction, name.namespace());
     }
 
-    public static void requireFree(byte @Nullable [] row, TableIdentifier name, Kind wanted) {
-        if (row != null) {
-            String holder = kindOf(row) == Kind.TABLE ? "Table" : "View";
+    /** Moves a table's or a view's row to a free name. */
+    public static void move(Transaction transaction, TableIdentifier from, TableIdentifier to, byte[] row) {
+        if (from.equals(to)) {
+            return;
+        }
+        byte[] holder = transaction.get(key(to));
+        if (holder != null) {
             throw new Refusal(
                     Problem.ALREADY_EXISTS,
-                    holder + (kindOf(row) == wanted ? "" : " with same name") + " already exists: " + name);
+                    "Cannot rename %s to %s. %s already exists".formatted(from, to, nounFor(holder)));
+        }
+        take(transaction, to, row);
+        transaction.delete(key(from));
+    }
+
+    private static String nounFor(byte[] row) {
+        return kindOf(row) == Kind.TABLE ? "Table" : "View";
+    }
+
+    public static void requireFree(byte @Nullable [] row, TableIdentifier name, Kind wanted) {
+        if (row != null) {
+            throw new Refusal(
+                    Problem.ALREADY_EXISTS,
+                    nounFor(row) + (kindOf(row) == wanted ? "" : " with same name") + " already exists: " + name);
         }
     }
 

@@ -18,11 +18,7 @@ public final class TableNames {
         TableIdentifier from = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("source", body)));
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
-        long tableId = require(transaction, from);
-        if (!from.equals(to)) {
-            Names.take(transaction, to, Names.tableRow(tableId));
-            transaction.delete(Names.key(from));
-        }
+        Names.move(transaction, from, to, Names.tableRow(require(transaction, from)));
         return Outcome.done();
     }
 

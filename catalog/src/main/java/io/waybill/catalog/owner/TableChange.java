@@ -10,6 +10,8 @@ public record TableChange(TableIdentifier name, Naming naming, Change change) {
         KEEP,
         /** It must be free, and goes to a new table. */
         CREATE,
+        /** The same, as the requirement of a commit. */
+        ASSERT_CREATE,
         /** It goes to a new table, and any table that had it is dropped. */
         TAKE_OVER,
         /** The table is dropped with this version. */

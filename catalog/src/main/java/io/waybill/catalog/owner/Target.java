@@ -4,7 +4,9 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
@@ -52,7 +54,7 @@ final class Target {
     }
 
     boolean creates() {
-        return change.naming() == TableChange.Naming.CREATE || change.naming() == TableChange.Naming.TAKE_OVER;
+        return change.naming() != TableChange.Naming.KEEP && change.naming() != TableChange.Naming.RELEASE;
     }
 
     /** Whether the change landed before: in this table, or in the one its writer meant, since renamed or dropped. */
@@ -67,12 +69,15 @@ final class Target {
             return receipt;
         }
         Long formerId = Names.tableId(rows.get(Names.uuidKey(uuid)));
-        return formerId == null ? null : change().landedBefore(new Lineage(formerId, new Overlay(rows, List.of())));
+        return formerId == null ? null : change().landedElsewhere(new Lineage(formerId, new Overlay(rows, List.of())));
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */
     TableState apply(@Nullable Draft draft, Transaction transaction, Uploads uploads) {
         TableIdentifier name = change.name();
+        if (change.naming() == TableChange.Naming.ASSERT_CREATE && namedId != null) {
+            throw new Refusal(Problem.ALREADY_EXISTS, "Requirement failed: table already exists: " + name);
+        }
         if (creates() && (draft == null || !draft.isNew())) {
             Names.requireFree(nameRow, name, Names.Kind.TABLE);
         }

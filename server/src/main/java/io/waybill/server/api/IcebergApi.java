@@ -1,26 +1,5 @@
 package io.waybill.server.api;
 
-import static io.waybill.catalog.Operation.APPEND;
-import static io.waybill.catalog.Operation.COMMIT_TABLE;
-import static io.waybill.catalog.Operation.COMMIT_TRANSACTION;
-import static io.waybill.catalog.Operation.CREATE_NAMESPACE;
-import static io.waybill.catalog.Operation.CREATE_TABLE;
-import static io.waybill.catalog.Operation.DROP_NAMESPACE;
-import static io.waybill.catalog.Operation.DROP_TABLE;
-import static io.waybill.catalog.Operation.LIST_NAMESPACES;
-import static io.waybill.catalog.Operation.LIST_TABLES;
-import static io.waybill.catalog.Operation.LOAD_CHANGES;
-import static io.waybill.catalog.Operation.LOAD_NAMESPACE;
-import static io.waybill.catalog.Operation.LOAD_TABLE;
-import static io.waybill.catalog.Operation.LOOK_UP_KEY;
-import static io.waybill.catalog.Operation.NAMESPACE_EXISTS;
-import static io.waybill.catalog.Operation.REGISTER_TABLE;
-import static io.waybill.catalog.Operation.RENAME_TABLE;
-import static io.waybill.catalog.Operation.TABLE_EXISTS;
-import static io.waybill.catalog.Operation.UNDROP_TABLE;
-import static io.waybill.catalog.Operation.UNREGISTER_TABLE;
-import static io.waybill.catalog.Operation.UPDATE_NAMESPACE;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.Caller;
@@ -50,33 +29,42 @@ import org.jspecify.annotations.Nullable;
 public final class IcebergApi {
     private static final String NAMESPACE = "/v1/namespaces/{namespace}";
     private static final String TABLE = NAMESPACE + "/tables/{table}";
+    private static final String VIEW = NAMESPACE + "/views/{view}";
     private static final int MAX_CLIENT_LENGTH = 200;
 
     private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
     private final Map<String, String> clientProperties;
     private final List<Route> endpoints = List.of(
-            route("GET /v1/namespaces", LIST_NAMESPACES),
-            route("POST /v1/namespaces", CREATE_NAMESPACE),
-            route("GET " + NAMESPACE, LOAD_NAMESPACE),
-            route("HEAD " + NAMESPACE, NAMESPACE_EXISTS),
-            route("DELETE " + NAMESPACE, DROP_NAMESPACE),
-            route("POST " + NAMESPACE + "/properties", UPDATE_NAMESPACE),
-            route("GET " + NAMESPACE + "/tables", LIST_TABLES),
-            route("POST " + NAMESPACE + "/tables", CREATE_TABLE),
-            route("POST " + NAMESPACE + "/register", REGISTER_TABLE),
-            route("GET " + TABLE, LOAD_TABLE),
-            route("HEAD " + TABLE, TABLE_EXISTS),
-            route("POST " + TABLE, COMMIT_TABLE),
-            route("DELETE " + TABLE, DROP_TABLE),
-            route("POST " + TABLE + "/append", APPEND),
-            route("GET " + TABLE + "/changes", LOAD_CHANGES),
-            route("POST " + TABLE + "/unregister", UNREGISTER_TABLE),
-            route("POST " + TABLE + "/undrop", UNDROP_TABLE),
+            route("GET /v1/namespaces", Operation.LIST_NAMESPACES),
+            route("POST /v1/namespaces", Operation.CREATE_NAMESPACE),
+            route("GET " + NAMESPACE, Operation.LOAD_NAMESPACE),
+            route("HEAD " + NAMESPACE, Operation.NAMESPACE_EXISTS),
+            route("DELETE " + NAMESPACE, Operation.DROP_NAMESPACE),
+            route("POST " + NAMESPACE + "/properties", Operation.UPDATE_NAMESPACE),
+            route("GET " + NAMESPACE + "/tables", Operation.LIST_TABLES),
+            route("POST " + NAMESPACE + "/tables", Operation.CREATE_TABLE),
+            route("POST " + NAMESPACE + "/register", Operation.REGISTER_TABLE),
+            route("GET " + TABLE, Operation.LOAD_TABLE),
+            route("HEAD " + TABLE, Operation.TABLE_EXISTS),
+            route("POST " + TABLE, Operation.COMMIT_TABLE),
+            route("DELETE " + TABLE, Operation.DROP_TABLE),
+            route("POST " + TABLE + "/append", Operation.APPEND),
+            route("GET " + TABLE + "/changes", Operation.LOAD_CHANGES),
+            route("POST " + TABLE + "/unregister", Operation.UNREGISTER_TABLE),
+            route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
-            route("POST /v1/tables/rename", RENAME_TABLE),
-            route("POST /v1/transactions/commit", COMMIT_TRANSACTION),
-            route("GET /v1/keys/{key}", LOOK_UP_KEY));
+            route("POST /v1/tables/rename", Operation.RENAME_TABLE),
+            route("POST /v1/transactions/commit", Operation.COMMIT_TRANSACTION),
+            route("GET " + NAMESPACE + "/views", Operation.LIST_VIEWS),
+            route("POST " + NAMESPACE + "/views", Operation.CREATE_VIEW),
+            route("POST " + NAMESPACE + "/register-view", Operation.REGISTER_VIEW),
+            route("GET " + VIEW, Operation.LOAD_VIEW),
+            route("HEAD " + VIEW, Operation.VIEW_EXISTS),
+            route("POST " + VIEW, Operation.REPLACE_VIEW),
+            route("DELETE " + VIEW, Operation.DROP_VIEW),
+            route("POST /v1/views/rename", Operation.RENAME_VIEW),
+            route("GET /v1/keys/{key}", Operation.LOOK_UP_KEY));
 
     /** @param spareKeys mints a key from the ledger's time */
     public IcebergApi(

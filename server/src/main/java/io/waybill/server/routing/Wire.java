@@ -35,6 +35,7 @@ final class Wire {
         out.fixed(caller.spareKey().getMostSignificantBits());
         out.fixed(caller.spareKey().getLeastSignificantBits());
         pack(out, caller.rebase() == null ? null : caller.rebase().toString());
+        pack(out.flag(caller.confined()), caller.denial());
         return out.raw(request.body()).pack();
     }
 
@@ -52,7 +53,9 @@ final class Wire {
                 in.text(),
                 in.flag() ? in.text() : null,
                 new UUID(in.fixed(), in.fixed()),
-                in.flag() ? Boolean.valueOf(in.text()) : null);
+                in.flag() ? Boolean.valueOf(in.text()) : null,
+                in.flag(),
+                in.flag() ? in.text() : null);
         return new Request(operation, Namespace.of(levels), name, parameters, in.rest(), caller);
     }
 

@@ -1,10 +1,12 @@
 package io.waybill.tables.commit;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -113,6 +115,12 @@ public final class Append implements Change {
                 request.branch(),
                 (branch == null ? SnapshotRef.branchBuilder(snapshotId) : SnapshotRef.builderFrom(branch, snapshotId))
                         .build());
+    }
+
+    @Override
+    public void requireFilesIn(Territory territory) {
+        request.manifests().forEach(territory::require);
+        requireNonNull(written).get().paths.forEach(territory::require);
     }
 
     /** Checks the files and writes their manifests: once, unless the table's definition changes meanwhile. */

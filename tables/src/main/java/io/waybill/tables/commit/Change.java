@@ -2,6 +2,7 @@ package io.waybill.tables.commit;
 
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
@@ -27,8 +28,16 @@ public interface Change {
         return null;
     }
 
+    /** The same, for the table that the writer meant, which no longer has the name in the request. */
+    default @Nullable Receipt landedElsewhere(Lineage table) {
+        return landedBefore(table);
+    }
+
     /** Makes the change, or throws a {@link Refusal}. */
     void applyTo(Draft draft, Uploads uploads);
+
+    /** After {@link #applyTo}, refuses the change if it brought in a file from outside a territory. */
+    default void requireFilesIn(Territory territory) {}
 
     /** Whether the reply names the new version's metadata file, so that it must have one. */
     default boolean needsFile() {

@@ -3,6 +3,7 @@ package io.waybill.tables.commit;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -70,6 +71,21 @@ record Delta(
         requireConsistent(snapshot, list, added, removed);
         warehouse.requireDataFiles(added.stream().map(FileEntry::path).toList());
         return new Delta(snapshot, parentList, list, created, dropped, added, removed, exact);
+    }
+
+    /** A file from outside may only be carried over from the parent, whatever status its entry claims. */
+    void requireFilesIn(Territory territory, Manifests manifests) {
+        created.forEach(it -> territory.require(it.manifest.path()));
+        List<FileEntry> outside = created.stream()
+                .flatMap(it -> it.entries.stream())
+                .filter(file -> file.isLive() && !territory.contains(file.path()))
+                .toList();
+        if (!outside.isEmpty()) {
+            List<FileEntry> before = dropped.stream()
+                    .flatMap(it -> manifests.entries(it).stream())
+                    .toList();
+            except(outside, identities(before)).forEach(file -> territory.require(file.path()));
+        }
     }
 
     static Set<String> identities(List<FileEntry> files) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -99,6 +100,13 @@ final class SentSnapshot {
         }
         Transplant.Result content = Transplant.move(read, onto, draft.definition(), manifests, uploads);
         return snapshots.build(draft, parent, sent, content, files(read), uploads);
+    }
+
+    void requireFilesIn(Territory territory) {
+        territory.require(sent.manifestList());
+        if (delta != null) {
+            delta.get().requireFilesIn(territory, manifests);
+        }
     }
 
     /** The sequence number of the newest snapshot that the writer saw. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Definition;
@@ -133,6 +134,12 @@ public final class StandardCommit implements Change {
         }
         applier.finish();
         statisticsExist.get();
+    }
+
+    @Override
+    public void requireFilesIn(Territory territory) {
+        Updates.statisticsFiles(updates).forEach(territory::require);
+        sent.values().forEach(snapshot -> snapshot.requireFilesIn(territory));
     }
 
     /** A branch that is set to a new snapshot also takes that snapshot's new ancestors. */

@@ -124,8 +124,12 @@ public final class Warehouse {
     }
 
     /** For Iceberg's own purge, which then reads and deletes only inside the warehouse. */
-    public FileIO asFileIo() {
-        return new ReadingFileIo(location -> new InMemoryInputFile(location, read(location)), this::delete);
+    public FileIO asFileIo(Territory deletable) {
+        return new ReadingFileIo(location -> new InMemoryInputFile(location, read(location)), location -> {
+            if (deletable.contains(location)) {
+                delete(location);
+            }
+        });
     }
 
     /** Produces and writes a file in the background. */

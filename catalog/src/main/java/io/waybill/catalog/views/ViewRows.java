@@ -1,0 +1,50 @@
+package io.waybill.catalog.views;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.responses.ImmutableLoadViewResponse;
+import org.apache.iceberg.rest.responses.LoadViewResponseParser;
+import org.apache.iceberg.view.ViewMetadata;
+import org.jspecify.annotations.Nullable;
+
+/** A view's row holds the reply to a load. */
+final class ViewRows {
+    private static final int MAX_BYTES = 8 << 20;
+
+    private ViewRows() {}
+
+    static byte[] of(ViewMetadata view, String file) {
+        byte[] reply = LoadViewResponseParser.toJson(ImmutableLoadViewResponse.builder()
+                        .metadata(view)
+                        .metadataLocation(file)
+                        .build())
+                .getBytes(UTF_8);
+        if (reply.length > MAX_BYTES) {
+            throw new Refusal(Problem.TOO_LARGE, "A view's metadata may be " + (MAX_BYTES >> 20) + " MB at most");
+        }
+        return new Packer().tag(Names.Kind.VIEW.ordinal()).bytes(reply).pack();
+    }
+
+    static byte[] require(byte @Nullable [] row, TableIdentifier name) {
+        if (row == null || Names.kindOf(row) != Names.Kind.VIEW) {
+            throw new Refusal(Problem.NO_SUCH_VIEW, "View does not exist: " + name);
+        }
+        return row;
+    }
+
+    static byte[] reply(byte[] row) {
+        Unpacker in = new Unpacker(row);
+        var _ = in.tag();
+        return in.bytes();
+    }
+
+    static ViewMetadata metadata(byte[] row) {
+        return LoadViewResponseParser.fromJson(new String(reply(row), UTF_8)).metadata();
+    }
+}

@@ -1,0 +1,157 @@
+package io.waybill.catalog.views;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Homes;
+import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.MetadataFiles;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.rest.requests.CreateViewRequest;
+import org.apache.iceberg.rest.requests.CreateViewRequestParser;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.LocationUtil;
+import org.apache.iceberg.view.ImmutableViewVersion;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
+import org.apache.iceberg.view.ViewProperties;
+
+/** The operations on views. */
+public final class Views {
+    private final Ledger ledger;
+    private final Warehouse warehouse;
+    private final RandomGenerator random;
+
+    public Views(Ledger ledger, Warehouse warehouse, RandomGenerator random) {
+        this.ledger = ledger;
+        this.warehouse = warehouse;
+        this.random = random;
+    }
+
+    public static Reply load(Rows rows, TableIdentifier name) {
+        return new Reply(200, Map.of(), ViewRows.reply(ViewRows.require(rows.get(Names.key(name)), name)), false);
+    }
+
+    public static Reply exists(Rows rows, TableIdentifier name) {
+        var _ = load(rows, name);
+        return Reply.noContent();
+    }
+
+    public Outcome create(Transaction transaction, Request request, JsonNode body) {
+        CreateViewRequest wanted = Refusal.ifInvalid(() -> CreateViewRequestParser.fromJson(body));
+        TableIdentifier name = Refusal.ifInvalid(() -> TableIdentifier.of(request.namespace(), wanted.name()));
+        String uuid = Homes.newUuid(random);
+        String home = Homes.of(name, uuid, ledger.rows(), warehouse) + "-view";
+        ViewMetadata view = built(() -> ViewMetadata.builder()
+                .assignUUID(uuid)
+                .setLocation(requireNonNullElse(wanted.location(), home))
+                .setProperties(wanted.properties())
+                .setCurrentVersion(
+                        ImmutableViewVersion.builder()
+                                .from(wanted.viewVersion())
+                                .versionId(1)
+                                .build(),
+                        wanted.schema())
+                .build());
+        String file = newFile(view, request, new Territory(home, Map.of()));
+        byte[] row = ViewRows.of(view, file);
+        Names.take(transaction, name, row);
+        return written(view, file, row);
+    }
+
+    public Outcome replace(Transaction transaction, Request request, JsonNode body) {
+        UpdateTableRequest change = Refusal.ifInvalid(() -> UpdateTableRequestParser.fromJson(body));
+        byte[] key = Names.key(request.table());
+        byte[] before = ViewRows.require(transaction.get(key), request.table());
+        ViewMetadata base = ViewRows.metadata(before);
+        ViewMetadata view = built(() -> {
+            change.requirements().forEach(requirement -> requirement.validate(base));
+            ViewMetadata.Builder builder = ViewMetadata.buildFrom(base);
+            change.updates().forEach(update -> update.applyTo(builder));
+            return builder.build();
+        });
+        if (view.changes().isEmpty()) {
+            return new Outcome.Done(ViewRows.reply(before));
+        }
+        String file = newFile(view, request, new Territory(base.location(), base.properties()));
+        byte[] row = ViewRows.of(view, file);
+        transaction.put(key, row);
+        return written(view, file, row);
+    }
+
+    public Outcome register(Transaction transaction, Request request, JsonNode body) {
+        TableIdentifier name =
+                Refusal.ifInvalid(() -> TableIdentifier.of(request.namespace(), JsonUtil.getString("name", body)));
+        String file = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
+        String json = new String(MetadataFiles.text(file, warehouse.read(file)), UTF_8);
+        ViewMetadata view = Refusal.ifInvalid(() -> ViewMetadataParser.fromJson(json));
+        warehouse.requireDirectory(view.location());
+        byte[] row = ViewRows.of(view, file);
+        Names.take(transaction, name, row);
+        return new Outcome.Done(ViewRows.reply(row));
+    }
+
+    public static Outcome rename(Transaction transaction, JsonNode body) {
+        TableIdentifier from = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("source", body)));
+        TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
+        Names.requireNamespace(transaction, to.namespace());
+        Names.move(transaction, from, to, ViewRows.require(transaction.get(Names.key(from)), from));
+        return Outcome.done();
+    }
+
+    public static Outcome drop(Transaction transaction, TableIdentifier name) {
+        var _ = ViewRows.require(transaction.get(Names.key(name)), name);
+        transaction.delete(Names.key(name));
+        return Outcome.done();
+    }
+
+    /** Iceberg's client turns this refusal back into the exception that a local catalog would throw. */
+    private static ViewMetadata built(Supplier<ViewMetadata> builder) {
+        return Refusal.ifInvalid(() -> {
+            try {
+                return builder.get();
+            } catch (IllegalArgumentException e) {
+                throw new Refusal(Problem.ILLEGAL_ARGUMENT, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    /** @param own where a confined caller may keep the view */
+    private String newFile(ViewMetadata view, Request request, Territory own) {
+        String fallback = LocationUtil.stripTrailingSlash(view.location()) + "/metadata";
+        String directory = LocationUtil.stripTrailingSlash(
+                view.properties().getOrDefault(ViewProperties.WRITE_METADATA_LOCATION, fallback));
+        warehouse.requireDirectory(view.location());
+        warehouse.requireDirectory(directory);
+        if (request.caller().confined()) {
+            own.requireCovers(new Territory(view.location(), view.properties()));
+        }
+        return "%s/%05d-%s.metadata.json".formatted(directory, view.currentVersionId(), Homes.newUuid(random));
+    }
+
+    /** The file exists before any row can name it. */
+    private Outcome written(ViewMetadata view, String file, byte[] row) {
+        Uploads uploads = new Uploads(warehouse);
+        uploads.put(file, () -> ViewMetadataParser.toJson(view).getBytes(UTF_8));
+        uploads.await();
+        return new Outcome.Done(ViewRows.reply(row));
+    }
+}

@@ -1,0 +1,61 @@
+package io.waybill.harness.protocol;
+
+import com.google.common.collect.Streams;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.UUID;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.types.Types;
+
+/** The request that a stock client would send for an append, with its files written, held so that a test can send it. */
+record Commit(long snapshotId, String body) {
+    static final Schema SCHEMA = new Schema(Types.NestedField.required(1, "id", Types.LongType.get()));
+
+    static Commit appendTo(Table table) {
+        return appendTo(table, newFile(table));
+    }
+
+    static Commit appendTo(Table table, DataFile file) {
+        Snapshot snapshot = table.newFastAppend().appendFile(file).apply();
+        return new Commit(snapshot.snapshotId(), """
+                {"requirements": [
+                   {"type": "assert-table-uuid", "uuid": "%s"},
+                   {"type": "assert-ref-snapshot-id", "ref": "main", "snapshot-id": %s}],
+                 "updates": [
+                   {"action": "add-snapshot", "snapshot": %s},
+                   {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(
+                        table.uuid(), snapshot.parentId(), SnapshotParser.toJson(snapshot), snapshot.snapshotId()));
+    }
+
+    static DataFile newFile(Table table) {
+        String location = table.location() + "/data/" + UUID.randomUUID() + ".parquet";
+        try (OutputStream out = table.io().newOutputFile(location).createOrOverwrite()) {
+            out.write(1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return file(table, location);
+    }
+
+    static DataFile file(Table table, String location) {
+        return DataFiles.builder(table.spec())
+                .withPath(location)
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+    }
+
+    /** The ids of the table's snapshots as they are now, oldest first. */
+    static List<Long> historyOf(Table table) {
+        table.refresh();
+        return Streams.stream(table.snapshots()).map(Snapshot::snapshotId).toList();
+    }
+}

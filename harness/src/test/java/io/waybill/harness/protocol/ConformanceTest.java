@@ -1,0 +1,152 @@
+package io.waybill.harness.protocol;
+
+import io.waybill.cli.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.CatalogTests;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.view.ViewCatalogTests;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Disabled;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Iceberg's own suites, run by its stock client against three nodes. They skip their five tests of tables and views
+ * outside any namespace, for which the REST protocol has no path.
+ */
+class ConformanceTest {
+    /** The settings that the suites expect a client to have. */
+    private static final Map<String, String> EXPECTED = Map.of(
+            "table-default.default-key1", "catalog-default-key1",
+            "table-default.default-key2", "catalog-default-key2",
+            "table-default.override-key3", "catalog-default-key3",
+            "table-override.override-key3", "catalog-override-key3",
+            "table-override.override-key4", "catalog-override-key4",
+            "view-default.key1", "catalog-default-key1",
+            "view-default.key2", "catalog-default-key2",
+            "view-default.key3", "catalog-default-key3",
+            "view-override.key3", "catalog-override-key3",
+            "view-override.key4", "catalog-override-key4");
+
+    private static LocalCluster cluster;
+
+    private final List<RESTCatalog> opened = new ArrayList<>();
+    private final RESTCatalog rest = open("waybill", EXPECTED);
+
+    @BeforeAll
+    static void start(@TempDir Path dir) {
+        // The suites commit data files that do not exist.
+        cluster = LocalCluster.in(dir).config("check-data-files", "false").start();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @AfterEach
+    void dropEverything() throws IOException {
+        rest.listNamespaces().forEach(this::drop);
+        for (RESTCatalog catalog : opened) {
+            catalog.close();
+        }
+    }
+
+    @Nested
+    class Tables extends CatalogTests<RESTCatalog> {
+        @Override
+        protected RESTCatalog catalog() {
+            return rest;
+        }
+
+        @Override
+        protected RESTCatalog initCatalog(String name, Map<String, String> properties) {
+            return open(name, properties);
+        }
+
+        @Override
+        protected String baseTableLocation(TableIdentifier table) {
+            return cluster.warehouse() + "/" + table.namespace() + "/" + table.name();
+        }
+
+        @Override
+        protected boolean requiresNamespaceCreate() {
+            return true;
+        }
+
+        @Override
+        protected boolean supportsNestedNamespaces() {
+            return true;
+        }
+
+        @Override
+        protected boolean supportsServerSideRetry() {
+            return true;
+        }
+
+        @Override
+        protected boolean supportsVariant() {
+            return true;
+        }
+
+        @Test
+        @Override
+        @Disabled("It expects a load to fail once a local metadata file is moved away, but loads come from the ledger")
+        public void testLoadTableWithMissingMetadataFile(@TempDir Path dir) {}
+    }
+
+    @Nested
+    class Views extends ViewCatalogTests<RESTCatalog> {
+        @Override
+        protected RESTCatalog catalog() {
+            return rest;
+        }
+
+        @Override
+        protected Catalog tableCatalog() {
+            return rest;
+        }
+
+        @Override
+        protected String viewLocation(String... paths) {
+            return cluster.warehouse() + "/views/" + String.join("/", paths);
+        }
+
+        @Override
+        protected boolean requiresNamespaceCreate() {
+            return true;
+        }
+
+        @Override
+        protected boolean supportsServerSideRetry() {
+            return true;
+        }
+    }
+
+    private RESTCatalog open(String name, Map<String, String> more) {
+        Map<String, String> properties = new HashMap<>(cluster.clientProperties());
+        properties.putAll(more);
+        RESTCatalog catalog = new RESTCatalog();
+        catalog.initialize(name, properties);
+        opened.add(catalog);
+        return catalog;
+    }
+
+    private void drop(Namespace namespace) {
+        rest.listNamespaces(namespace).forEach(this::drop);
+        rest.listTables(namespace).forEach(table -> rest.dropTable(table, false));
+        rest.listViews(namespace).forEach(rest::dropView);
+        rest.dropNamespace(namespace);
+    }
+}

@@ -1,0 +1,63 @@
+package io.waybill.tables.commit;
+
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import java.util.function.Function;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change by a principal whose grants may not cover other tables, and who must not reach them through a location.
+ *
+ * @param homeOf the territory that the catalog allots to a new table
+ */
+public record Confined(Change change, Function<TableMetadata, Territory> homeOf) implements Change {
+    @Override
+    public void applyTo(Draft draft, Uploads uploads) {
+        Territory before =
+                draft.isNew() ? null : Territory.of(draft.definition().metadata());
+        change.applyTo(draft, uploads);
+        TableMetadata after = draft.definition().metadata();
+        Territory own = before != null ? before : homeOf.apply(after);
+        own.requireCovers(Territory.of(after));
+        change.requireFilesIn(own);
+    }
+
+    /** A replay would show a table to which the principal may have no grant. */
+    @Override
+    public @Nullable Receipt landedElsewhere(Lineage table) {
+        if (change.landedBefore(table) != null) {
+            throw Refusal.alreadyCommitted("The commit has already landed, in a table that has another name now", null);
+        }
+        return null;
+    }
+
+    @Override
+    public @Nullable Receipt landedBefore(Lineage table) {
+        return change.landedBefore(table);
+    }
+
+    @Override
+    public void prepare(Draft likelyBase) {
+        change.prepare(likelyBase);
+    }
+
+    @Override
+    public boolean addsSnapshot() {
+        return change.addsSnapshot();
+    }
+
+    @Override
+    public boolean needsFile() {
+        return change.needsFile();
+    }
+
+    @Override
+    public @Nullable String tableUuid() {
+        return change.tableUuid();
+    }
+}
