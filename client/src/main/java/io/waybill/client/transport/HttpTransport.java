@@ -12,6 +12,7 @@ import org.apache.hc.client5.http.config.ConnectionConfig;
 import org.apache.hc.client5.http.config.RequestConfig;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.client5.http.ssl.HostnameVerificationPolicy;
@@ -21,6 +22,7 @@ import org.apache.hc.core5.http.HttpEntity;
 import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
 import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.reactor.ssl.SSLBufferMode;
+import org.apache.hc.core5.util.TimeValue;
 import org.apache.hc.core5.util.Timeout;
 import org.apache.iceberg.common.DynConstructors;
 import org.apache.iceberg.rest.auth.TLSConfigurer;
@@ -28,20 +30,22 @@ import org.apache.iceberg.util.PropertyUtil;
 
 /** Blocking HTTP over pooled connections, so that a request costs no thread and no hand-off. */
 public final class HttpTransport implements Transport, Closeable {
+    private final PoolingHttpClientConnectionManager pool;
     private final CloseableHttpClient http;
 
     public HttpTransport(Map<String, String> properties) {
         // Generous: a request that queued here behind a frozen node's could not be told from a slow one.
         int connections = PropertyUtil.propertyAsInt(properties, "rest.client.connections-per-route", 4096);
         long connectMillis = PropertyUtil.propertyAsLong(properties, "rest.client.connection-timeout-ms", 3000);
-        var pool = PoolingHttpClientConnectionManagerBuilder.create()
+        pool = PoolingHttpClientConnectionManagerBuilder.create()
                 .setMaxConnPerRoute(connections)
                 .setMaxConnTotal(Integer.MAX_VALUE)
                 .setDefaultConnectionConfig(ConnectionConfig.custom()
                         .setConnectTimeout(Timeout.ofMilliseconds(connectMillis))
                         .build())
-                .setTlsSocketStrategy(tls(properties));
-        http = HttpClients.createMinimal(pool.build());
+                .setTlsSocketStrategy(tls(properties))
+                .build();
+        http = HttpClients.createMinimal(pool);
     }
 
     @Override
@@ -70,9 +74,10 @@ public final class HttpTransport implements Transport, Closeable {
         }
     }
 
+    /** Closes the sockets but stays usable, because Flink goes on with a table after closing its catalog. */
     @Override
     public void close() throws IOException {
-        http.close();
+        pool.closeIdle(TimeValue.ZERO_MILLISECONDS);
     }
 
     private static Answer read(ClassicHttpResponse response) throws IOException {
