@@ -231,6 +231,12 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>engines</id>
+      <modules>
+        <module>engines</module>
+      </modules>
+    </profile>
     <!-- The formatter and Error Prone check all code; NullAway checks main sources. -->
     <profile>
       <id>lint</id>

@@ -1,0 +1,59 @@
+package io.waybill.engines.spark;
+
+import io.waybill.engines.shell.Shell;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * Spark, configured by system properties. Its SQL has no streams, so two statements are added: {@code STREAM source
+ * target checkpoint} starts copying a table, one file a batch, and {@code DRAIN} finishes every stream.
+ */
+public final class SparkShell {
+    private static final List<StreamingQuery> STREAMS = new ArrayList<>();
+
+    private SparkShell() {}
+
+    public static void main(String[] args) throws InterruptedException {
+        SparkSession spark = SparkSession.builder()
+                .master("local[2]")
+                .config("spark.driver.host", "127.0.0.1")
+                .config("spark.ui.enabled", false)
+                .config("spark.sql.shuffle.partitions", 2)
+                .getOrCreate();
+        Shell.serve(statement -> {
+            String[] words = statement.split(" ", -1);
+            switch (words[0]) {
+                case "STREAM" -> stream(spark, words[1], words[2], words[3]);
+                case "DRAIN" -> drain();
+                default -> {
+                    return spark.sql(statement).collectAsList().stream()
+                            .map(row -> CollectionConverters.asJava(row.toSeq()))
+                            .toList();
+                }
+            }
+            return List.of();
+        });
+    }
+
+    private static void stream(SparkSession spark, String source, String target, String checkpoint)
+            throws TimeoutException {
+        STREAMS.add(spark.readStream()
+                .option("streaming-max-files-per-micro-batch", 1)
+                .table(source)
+                .writeStream()
+                .option("checkpointLocation", checkpoint)
+                .toTable(target));
+    }
+
+    private static void drain() throws TimeoutException {
+        while (!STREAMS.isEmpty()) {
+            StreamingQuery stream = STREAMS.removeFirst();
+            stream.processAllAvailable();
+            stream.stop();
+        }
+    }
+}

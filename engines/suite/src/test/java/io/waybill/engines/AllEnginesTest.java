@@ -1,0 +1,162 @@
+package io.waybill.engines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.cli.LocalService;
+import io.waybill.engines.Site.Backend;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Five writers in four engines share a table with default settings. The leader is killed, and so are both streaming
+ * jobs, which then resume. No statement may fail, and every engine must see every row exactly once.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class AllEnginesTest {
+    private static final String TABLE = "waybill.freight.scans";
+    private static final String FEED = "waybill.freight.feed";
+    private static final String COUNTS =
+            "SELECT engine, count(*), count(DISTINCT id) FROM " + TABLE + " GROUP BY engine";
+    private static final int STREAMED_BY_FLINK = 3000;
+    private static final Duration PAUSE_BETWEEN_INSERTS = Duration.ofMillis(300);
+
+    private final Map<String, Integer> acknowledged = new ConcurrentHashMap<>();
+    private final List<CompletableFuture<?>> writers = new ArrayList<>();
+    private final List<AutoCloseable> started = new CopyOnWriteArrayList<>();
+    private volatile boolean enough;
+
+    @TempDir
+    Path flinkCheckpoints;
+
+    @TempDir
+    Path sparkCheckpoint;
+
+    @AfterEach
+    void killEverything() throws Exception {
+        for (AutoCloseable process : started) {
+            process.close();
+        }
+    }
+
+    @ParameterizedTest(name = "{0}, streams on {1}, batches on {2}")
+    @CsvSource({"BLOB_SERVICE, WAYBILL, STOCK", "MINIO, STOCK, WAYBILL"})
+    void everyRowLandsExactlyOnce(Backend backend, Client streams, Client batches) throws IOException {
+        Site site = Site.start(backend);
+        started.add(site.cluster());
+        CompletableFuture<Engine> startingTrino = start(() -> Engine.trino(site));
+        CompletableFuture<Engine> startingSpark = start(() -> Engine.spark(site, batches));
+        // A second of each is made ready, so that the restart comes while the cluster is still recovering.
+        List<CompletableFuture<Engine>> flinks =
+                List.of(start(() -> Engine.flink(site, streams)), start(() -> Engine.flink(site, streams)));
+        List<CompletableFuture<Engine>> streamers =
+                List.of(start(() -> Engine.spark(site, streams)), start(() -> Engine.spark(site, streams)));
+        Engine python = start(() -> Engine.python(site, Client.WAYBILL)).join();
+        Engine spark = startingSpark.join();
+        Engine trino = startingTrino.join();
+        spark.run("CREATE NAMESPACE freight");
+        spark.run("CREATE TABLE %s (engine string, id bigint) USING iceberg".formatted(TABLE));
+        spark.run("CREATE TABLE %s (engine string, id bigint) USING iceberg".formatted(FEED));
+        python.run("import pyarrow as pa; table = catalog.load_table('freight.scans')");
+
+        keepWriting("spark", spark, id -> "INSERT INTO %s VALUES ('spark', %d)".formatted(TABLE, id));
+        keepWriting("spark stream", spark, id -> "INSERT INTO %s VALUES ('spark stream', %d)".formatted(FEED, id));
+        keepWriting("trino", trino, id -> "INSERT INTO %s VALUES ('trino', %d)".formatted(TABLE, id));
+        keepWriting("python", python, id -> "table.append(pa.table({'engine': ['python'], 'id': [%d]}))".formatted(id));
+        FlinkJob flinkJob = new FlinkJob(TABLE, STREAMED_BY_FLINK, 100, flinkCheckpoints);
+        String sparkJob = "STREAM %s %s %s".formatted(FEED, TABLE, sparkCheckpoint);
+        streamers.get(0).join().run(sparkJob);
+        awaitMoreRows(python, "spark", "spark stream", "trino", "python");
+        CompletableFuture<?> interrupted = flinkJob.start(flinks.get(0).join());
+        awaitMoreRows(python, "flink");
+
+        assertThat(interrupted).isNotDone();
+        LocalService leader = site.cluster().leader();
+        assertThat(leader.uri()).as("the stock clients' only node").isNotEqualTo(site.stockUri());
+        leader.kill();
+        flinks.get(0).join().close();
+        streamers.get(0).join().close();
+        Engine flink = flinks.get(1).join();
+        Engine streamer = streamers.get(1).join();
+        writers.add(flinkJob.start(flink));
+        streamer.run(sparkJob);
+        awaitMoreRows(python, "spark", "spark stream", "trino", "python", "flink");
+        leader.start().awaitReady();
+        enough = true;
+        writers.forEach(CompletableFuture::join);
+        streamer.run("DRAIN");
+
+        acknowledged.put("flink", STREAMED_BY_FLINK);
+        List<String> expected = acknowledged.entrySet().stream()
+                .map(rows -> rows.getKey() + "|" + rows.getValue() + "|" + rows.getValue())
+                .toList();
+        System.out.println("Rows by writer, all and distinct: " + expected);
+        spark.run("REFRESH TABLE " + TABLE);
+        assertThat(spark.run(COUNTS)).as("Spark").containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(flink.run(COUNTS)).as("Flink").containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(trino.run(COUNTS)).as("Trino").containsExactlyInAnyOrderElementsOf(expected);
+        assertThat(countInPython(python)).as("Python").containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    private void keepWriting(String name, Engine engine, IntFunction<String> insert) {
+        Runnable loop = () -> {
+            for (int id = 0; !enough; id++) {
+                engine.run(insert.apply(id));
+                acknowledged.put(name, id + 1);
+                Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_INSERTS);
+            }
+        };
+        writers.add(CompletableFuture.runAsync(loop, Thread::startVirtualThread));
+    }
+
+    /** Waits until the table has gained rows from each of the writers. */
+    private void awaitMoreRows(Engine python, String... names) {
+        List<String> before = countInPython(python);
+        await().atMost(Duration.ofMinutes(5))
+                .pollInterval(Duration.ofSeconds(1))
+                .failFast(
+                        () -> writers.stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join))
+                .untilAsserted(() -> assertThat(countInPython(python))
+                        .filteredOn(counts -> !before.contains(counts))
+                        .map(counts -> counts.substring(0, counts.indexOf('|')))
+                        .contains(names));
+    }
+
+    private static List<String> countInPython(Engine python) {
+        return python.run("""
+                rows = catalog.load_table("freight.scans").scan().to_arrow()
+                for counts in rows.group_by("engine").aggregate([("id", "count"), ("id", "count_distinct")]).to_pylist():
+                    print(counts["engine"], counts["id_count"], counts["id_count_distinct"], sep="|")
+                """);
+    }
+
+    private CompletableFuture<Engine> start(Callable<Engine> launch) {
+        CompletableFuture<Engine> engine = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                Engine launched = launch.call();
+                started.add(launched);
+                engine.complete(launched);
+            } catch (Exception e) {
+                engine.completeExceptionally(e);
+            }
+        });
+        return engine;
+    }
+}

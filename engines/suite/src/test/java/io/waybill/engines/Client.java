@@ -1,0 +1,7 @@
+package io.waybill.engines;
+
+/** Which catalog client an engine uses. */
+enum Client {
+    STOCK,
+    WAYBILL
+}

@@ -1,0 +1,164 @@
+package io.waybill.engines;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.Iterables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.waybill.engines.shell.Shell;
+import java.io.File;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Scanner;
+import java.util.stream.Stream;
+
+/** A real engine in a process of its own, with a catalog named {@code waybill} set up as the manual says. */
+final class Engine implements AutoCloseable {
+    /** What the engines' own launch scripts give the JVM. */
+    private static final List<String> JVM_OPTIONS = Stream.concat(
+                    Stream.of(
+                                    "lang",
+                                    "lang.invoke",
+                                    "lang.reflect",
+                                    "io",
+                                    "net",
+                                    "nio",
+                                    "util",
+                                    "util.concurrent",
+                                    "util.concurrent.atomic")
+                            .map(name -> "--add-opens=java.base/java." + name + "=ALL-UNNAMED"),
+                    Stream.of(
+                            "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+                            "--add-opens=java.base/sun.util.calendar=ALL-UNNAMED",
+                            "--add-opens=java.base/jdk.internal.ref=ALL-UNNAMED",
+                            "--add-modules=jdk.incubator.vector",
+                            "--enable-native-access=ALL-UNNAMED",
+                            "--sun-misc-unsafe-memory-access=allow",
+                            "-Xmx2g",
+                            // These runs are too short to repay the optimizing compiler.
+                            "-XX:TieredStopAtLevel=1",
+                            "-XX:ActiveProcessorCount=4",
+                            "-Djava.io.tmpdir=."))
+            .toList();
+
+    private final Path log;
+    private final Process process;
+    private final PrintStream statements;
+    private final Scanner replies;
+
+    private Engine(String name, List<String> command) throws IOException {
+        Path directory = Checkout.workDirectory(name);
+        log = directory.resolve(name + ".log");
+        ProcessBuilder builder =
+                new ProcessBuilder(command).directory(directory.toFile()).redirectError(log.toFile());
+        builder.environment()
+                .putAll(Map.of(
+                        "PYTHONPATH",
+                        Checkout.file("python").toString(),
+                        "SPARK_LOCAL_IP",
+                        "127.0.0.1",
+                        "AWS_EC2_METADATA_DISABLED",
+                        "true"));
+        process = builder.start();
+        statements = new PrintStream(process.getOutputStream(), false, UTF_8);
+        replies = new Scanner(process.getInputStream(), UTF_8).useDelimiter(Shell.END);
+    }
+
+    static Engine spark(Site site, Client client) throws IOException {
+        List<String> settings = new ArrayList<>();
+        parse(site.snippet("spark", client)).forEach((key, value) -> settings.add("-D" + key + "=" + value));
+        // Lifts the guard against removing orphans that are less than a day old.
+        settings.add("-Dspark.testing=true");
+        return java("spark", "SparkShell", client, settings).after("USE waybill");
+    }
+
+    static Engine flink(Site site, Client client) throws IOException {
+        return java("flink", "FlinkShell", client, List.of()).after(site.snippet("flink", client));
+    }
+
+    static Engine trino(Site site) throws IOException {
+        Properties catalog = parse(site.snippet("trino", Client.STOCK));
+        Object connector = catalog.remove("connector.name");
+        // Lifts the guards against cleaning up what is less than a week old.
+        catalog.put("iceberg.expire-snapshots.min-retention", "0s");
+        catalog.put("iceberg.remove-orphan-files.min-retention", "0s");
+        String settings = catalog.entrySet().stream()
+                .map(pair -> "\"%s\" = '%s'".formatted(pair.getKey(), pair.getValue()))
+                .collect(joining(", "));
+        return java("trino", "TrinoShell", Client.STOCK, List.of())
+                .after("CREATE CATALOG waybill USING %s WITH (%s)".formatted(connector, settings));
+    }
+
+    static Engine python(Site site, Client client) throws IOException {
+        return new Engine(
+                        "python",
+                        List.of(
+                                interpreter(),
+                                Checkout.file("engines/shell/shell.py").toString()))
+                .after(site.snippet("python", client));
+    }
+
+    /** Returns the rows, each with its values joined by {@code |}. */
+    @CanIgnoreReturnValue
+    synchronized List<String> run(String statement) {
+        statements.print(statement + Shell.END);
+        statements.flush();
+        String reply = replies.hasNext() ? replies.next() : "The process has ended.";
+        if (!reply.startsWith(Shell.OK)) {
+            throw new IllegalStateException("%s%nfailed (see %s):%n%s".formatted(statement, log, reply));
+        }
+        return reply.substring(Shell.OK.length()).lines().toList();
+    }
+
+    String value(String query) {
+        return Iterables.getOnlyElement(run(query));
+    }
+
+    /** Kills the process, as a crash would. */
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private Engine after(String statement) {
+        run(statement);
+        return this;
+    }
+
+    private static Engine java(String module, String main, Client client, List<String> options) throws IOException {
+        Path target = Checkout.file("engines/" + module + "/target");
+        List<String> classPath = new ArrayList<>(
+                List.of(target.resolve("classes").toString(), Files.readString(target.resolve("classpath"))));
+        if (client == Client.WAYBILL) {
+            classPath.add(Checkout.clientJar().toString());
+        }
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        command.addAll(JVM_OPTIONS);
+        command.addAll(options);
+        command.addAll(List.of(
+                "-cp", String.join(File.pathSeparator, classPath), "io.waybill.engines." + module + "." + main));
+        return new Engine(module, command);
+    }
+
+    /** One at a time, since the first call installs it. */
+    private static synchronized String interpreter() throws IOException {
+        Process script = new ProcessBuilder(Checkout.file("python/environment").toString())
+                .redirectErrorStream(true)
+                .start();
+        return script.inputReader(UTF_8).lines().toList().getLast();
+    }
+
+    private static Properties parse(String snippet) throws IOException {
+        Properties properties = new Properties();
+        properties.load(new StringReader(snippet));
+        return properties;
+    }
+}

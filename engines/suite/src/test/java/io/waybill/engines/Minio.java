@@ -1,0 +1,69 @@
+package io.waybill.engines;
+
+import io.waybill.blob.BlobService;
+import io.waybill.cli.Await;
+import io.waybill.cli.Ports;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/** A MinIO server with one bucket. Unlike our blob service, it checks signatures. */
+public record Minio(Process process, URI uri) implements AutoCloseable {
+    public static final String WAREHOUSE = "s3://warehouse";
+    /** Buckets can be addressed as subdomains of this. */
+    public static final String DOMAIN = "minio.test";
+
+    private static final String KEY = "minio-test-key";
+
+    /** Serves TLS if {@code certs} in the directory holds a key. One at a time, since the first may install MinIO. */
+    public static synchronized Minio start(Path directory) throws IOException {
+        Path data = Files.createDirectories(directory.resolve("data/warehouse")).getParent();
+        Path certs = Files.createDirectories(directory.resolve("certs"));
+        Path log = directory.resolve("minio.log");
+        String address = Ports.HOST + ":" + Ports.claimFree().first();
+        ProcessBuilder command = new ProcessBuilder(
+                        Checkout.file("engines/minio").toString(),
+                        "--address=" + address,
+                        "--certs-dir=" + certs,
+                        data.toString())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        command.environment()
+                .putAll(Map.of("MINIO_ROOT_USER", KEY, "MINIO_ROOT_PASSWORD", KEY, "MINIO_DOMAIN", DOMAIN));
+        String scheme = Files.exists(certs.resolve("private.key")) ? "https" : "http";
+        Minio minio = new Minio(command.start(), URI.create(scheme + "://" + address));
+        Await.until(Duration.ofMinutes(5), () -> !minio.process().isAlive() || minio.isReady());
+        if (!minio.isReady()) {
+            minio.close();
+            throw new IOException("MinIO did not start: " + Files.readString(log));
+        }
+        return minio;
+    }
+
+    public Map<String, String> clientProperties() {
+        Map<String, String> properties = new HashMap<>(BlobService.clientProperties(uri));
+        properties.putAll(Map.of("s3.access-key-id", KEY, "s3.secret-access-key", KEY));
+        return properties;
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    private boolean isReady() {
+        try {
+            return ((HttpURLConnection)
+                                    uri.resolve("/minio/health/cluster").toURL().openConnection())
+                            .getResponseCode()
+                    == 200;
+        } catch (IOException notYet) {
+            return false;
+        }
+    }
+}

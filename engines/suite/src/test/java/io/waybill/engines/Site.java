@@ -1,0 +1,67 @@
+package io.waybill.engines;
+
+import static java.util.stream.Collectors.joining;
+
+import io.waybill.cli.ClusterPlan;
+import io.waybill.cli.LocalCluster;
+import io.waybill.cli.LocalService;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Three nodes and their storage. The processes end with the tests' JVM at the latest. */
+record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
+    private static final Map<Backend, Site> SHARED = new EnumMap<>(Backend.class);
+
+    enum Backend {
+        BLOB_SERVICE,
+        MINIO
+    }
+
+    /** For tests that harm no node. */
+    static synchronized Site shared(Backend backend) throws IOException {
+        if (!SHARED.containsKey(backend)) {
+            SHARED.put(backend, start(backend));
+        }
+        return SHARED.get(backend);
+    }
+
+    static Site start(Backend backend) throws IOException {
+        ClusterPlan plan = LocalCluster.in(Checkout.workDirectory("cluster")).jvmOptions("-Xmx1g");
+        Map<String, String> minio = backend == Backend.MINIO
+                ? Minio.start(Checkout.workDirectory("minio")).clientProperties()
+                : Map.of();
+        minio.forEach((key, value) -> plan.config("storage." + key, value).config("client." + key, value));
+        LocalCluster cluster = plan.config("warehouse", Minio.WAREHOUSE).start();
+        LocalService leader = cluster.leader();
+        // A stock client knows one address, so it gets a node that the tests will not kill.
+        URI follower = cluster.nodes().stream()
+                .filter(node -> !node.equals(leader))
+                .findFirst()
+                .orElseThrow()
+                .uri();
+        return new Site(cluster, minio.isEmpty() ? cluster.storageProperties() : minio, follower);
+    }
+
+    /** The manual's snippet for an engine and client, pointed at this site. */
+    String snippet(String engine, Client client) throws IOException {
+        String label = engine + " " + client.name().toLowerCase(Locale.ROOT);
+        Matcher block = Pattern.compile("<!-- " + label + " -->\\s*```\\w+\\s(.*?)```", Pattern.DOTALL)
+                .matcher(Files.readString(Checkout.file("docs/engines.md")));
+        if (!block.find()) {
+            throw new IllegalStateException("docs/engines.md has no snippet labelled " + label);
+        }
+        return block.group(1)
+                .replace(
+                        "http://localhost:8181,http://localhost:8182,http://localhost:8183",
+                        cluster.uris().stream().map(URI::toString).collect(joining(",")))
+                .replace("http://localhost:8181", stockUri.toString())
+                .replace("http://localhost:8280", storage.get("s3.endpoint"))
+                .replace("-key=local", "-key=" + storage.get("s3.access-key-id"));
+    }
+}
