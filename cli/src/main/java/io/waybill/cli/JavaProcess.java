@@ -68,6 +68,9 @@ public final class JavaProcess {
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         try {
+            // RocksDB otherwise unpacks its library under a new name in /tmp, where every kill leaves 18 MB.
+            Path unpacked = Files.createDirectories(Path.of(name + ".native"));
+            builder.environment().put("ROCKSDB_SHAREDLIB_DIR", unpacked.toString());
             child = builder.start();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
