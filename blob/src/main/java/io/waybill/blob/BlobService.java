@@ -102,6 +102,7 @@ public final class BlobService implements AutoCloseable {
                 .setAcceptBacklog(4096);
         // To Vert.x a negative port means one free port, shared by all the event loops.
         Supplier<Deployable> server = () -> _ -> vertx.createHttpServer(options)
+                .connectionHandler(connection -> connection.exceptionHandler(e -> LOG.debug("A client left", e)))
                 .requestHandler(door)
                 .listen(wanted == 0 ? -1 : wanted, host)
                 .onSuccess(listening -> port = listening.actualPort());

@@ -73,7 +73,7 @@ record Entry(String name, boolean deleted, List<ByteBuffer> body, int length, in
         return new Entry(new String(name, UTF_8), deleted, body, length, checksum, modifiedMs);
     }
 
-    private static int checksumOf(List<ByteBuffer> pieces) {
+    static int checksumOf(List<ByteBuffer> pieces) {
         CRC32C crc = new CRC32C();
         pieces.forEach(piece -> crc.update(piece.duplicate()));
         return (int) crc.getValue();

@@ -15,6 +15,7 @@ import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -89,6 +90,9 @@ final class Segments implements Closeable {
             if (file.read(bytes, (long) blob.offset() + from + bytes.position()) < 0) {
                 throw new EOFException(pathOf(blob.segment()) + " is shorter than the index says");
             }
+        }
+        if (length == blob.length() && Entry.checksumOf(List.of(bytes.flip())) != blob.checksum()) {
+            throw new IOException("%s is corrupt at byte %d".formatted(pathOf(blob.segment()), blob.offset()));
         }
         return bytes.array();
     }

@@ -108,6 +108,15 @@ class BlobStoreTest {
     }
 
     @Test
+    void doesNotServeAnObjectThatChangedOnDisk() throws IOException {
+        put("b/x", new byte[] {1}).join();
+        byte[] bytes = Files.readAllBytes(segments().getFirst());
+        bytes[bytes.length - 1]++;
+        Files.write(segments().getFirst(), bytes);
+        assertThatIOException().isThrownBy(this::contents).withMessageContaining("corrupt");
+    }
+
+    @Test
     void oneOfManyExclusiveWritersWins() {
         List<CompletableFuture<Integer>> writes = IntStream.range(0, 100)
                 .mapToObj(_ -> store.put("b/x", List.of(), false))

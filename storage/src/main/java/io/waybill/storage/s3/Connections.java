@@ -63,7 +63,7 @@ final class Connections implements AutoCloseable {
                 .setHost(request.host())
                 .setPort(request.port())
                 .setURI(request.target())
-                .setTimeout(timeoutMs);
+                .setTimeout(timeoutFor(request.body().length));
         headers.forEach(options::putHeader);
         Buffer body = Buffer.buffer(request.body());
         int loop = ThreadLocalRandom.current().nextInt(LOOP_COUNT);
@@ -97,9 +97,14 @@ final class Connections implements AutoCloseable {
             return Future.succeededFuture(new Response(http.statusCode(), length, new byte[0]));
         }
         Future<Buffer> body = http.body();
-        // The request's own timeout ends with the headers. After them, allow a further millisecond a kilobyte.
-        return body.timeout(timeoutMs + Math.max(0, length) / 1000, TimeUnit.MILLISECONDS)
+        // The request's own timeout ends with the headers.
+        return body.timeout(timeoutFor(length), TimeUnit.MILLISECONDS)
                 .onFailure(_ -> http.request().connection().close())
                 .map(bytes -> new Response(http.statusCode(), length, bytes.getBytes()));
+    }
+
+    /** A large body gets a further millisecond a kilobyte. */
+    private long timeoutFor(long bytes) {
+        return timeoutMs + Math.max(0, bytes) / 1000;
     }
 }
