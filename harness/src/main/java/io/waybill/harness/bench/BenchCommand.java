@@ -5,6 +5,7 @@ import io.waybill.harness.bench.log.RunFolder;
 import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.worker.RunClock;
+import io.waybill.harness.bench.workload.Rehearsal;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.WorkloadFile;
@@ -76,6 +77,13 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path prepareOnly;
 
+    @Option(
+            names = "--rehearse",
+            paramLabel = "SECONDS",
+            description = "How long to warm the JVMs up on other tables first. Default: 10 to 40, by the load.")
+    @Nullable
+    Double rehearse;
+
     @Mixin
     OwnCluster own = new OwnCluster();
 
@@ -87,7 +95,13 @@ public final class BenchCommand implements Callable<Integer> {
         Path source = validate();
         Workload workload = WorkloadFile.read(source, scale);
         String name = source.getFileName() + (scale == 1 ? "" : " at scale " + scale) + (strict ? ", strict" : "");
-        Preparation preparation = Preparation.of(name, workload, strict, uris.isEmpty());
+        Preparation preparation = new Preparation(
+                name,
+                workload,
+                strict,
+                rehearse != null ? rehearse : Rehearsal.defaultSeconds(workload),
+                uris.isEmpty(),
+                System.currentTimeMillis());
         if (prepareOnly != null) {
             new RunFolder(prepareOnly).save(preparation.on(uris, properties));
             Console.say("Copy " + prepareOnly + " to each machine, and run `waybill bench work` there.");
@@ -110,11 +124,12 @@ public final class BenchCommand implements Callable<Integer> {
         Workload workload = run.workload();
         int count = processes > 0 ? processes : (int) Math.clamp(workload.peakRate() / 8000, 2, 16);
         folder.save(run);
-        Console.say("Starting %,d workers in %d processes, for %.0f s"
-                .formatted(workload.workerCount(), count, workload.durationSeconds()));
+        Console.say("Starting %,d workers in %d processes%s"
+                .formatted(workload.workerCount(), count, run.rehearsal() == null ? "" : ", and rehearsing"));
         CompletableFuture<ClusterRecord> cluster;
         try (Workers workers = new Workers(folder, count, workerOptions)) {
             RunClock clock = workers.start();
+            Console.say("Running for %.0f s".formatted(workload.durationSeconds()));
             cluster = CompletableFuture.supplyAsync(() -> companion.apply(clock), Thread::startVirtualThread);
             workers.watch(clock, Console::say);
         }

@@ -6,7 +6,6 @@ import static io.waybill.harness.bench.workload.Workload.spell;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
 import io.waybill.harness.bench.report.Outage;
-import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Workload;
@@ -54,10 +53,7 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
     private void begin(Fault.Action action, LocalService victim) {
         switch (action) {
             case KILL -> victim.kill();
-            case WIPE -> {
-                victim.wipe();
-                KeyStock.restock(cluster, victim);
-            }
+            case WIPE -> victim.wipe();
             case PAUSE -> victim.pause();
             case PARTITION ->
                 Switches.split(

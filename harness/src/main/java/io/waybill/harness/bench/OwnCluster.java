@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
-import io.waybill.cli.LocalService;
 import io.waybill.harness.bench.report.ClusterRecord;
 import io.waybill.harness.bench.report.Outage;
-import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Workload;
@@ -58,16 +56,9 @@ final class OwnCluster {
         cluster =
                 plan(scratch.path().resolve("cluster"), preparation.workload()).build();
         scratch.onClose(cluster::close);
-        KeyStock.requireRoom(preparation.workload(), cluster);
+        preparation.loadKeys(cluster);
         Console.say("Starting " + nodes + " nodes in " + cluster.dir());
-        Run run = preparation.on(cluster.start().uris(), properties);
-        if (run.keysLoadedAtMillis() > 0) {
-            cluster.nodes().parallelStream().forEach(LocalService::stop);
-            KeyStock.load(run, cluster, Console::say);
-            Console.say("Starting the nodes again");
-            cluster.start();
-        }
-        return run;
+        return preparation.on(cluster.start().uris(), properties);
     }
 
     /** Injects the faults and meters the processes. Returns once the run is over and the cluster has a leader. */

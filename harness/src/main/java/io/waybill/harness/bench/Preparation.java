@@ -1,23 +1,30 @@
 package io.waybill.harness.bench;
 
 import io.waybill.cli.Failure;
+import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.client.Clients;
+import io.waybill.harness.bench.client.Interruption;
 import io.waybill.harness.bench.client.Session;
+import io.waybill.harness.bench.setup.AgedKeys;
+import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.setup.Tables;
 import io.waybill.harness.bench.setup.Warehouse;
 import io.waybill.harness.bench.workload.Group;
 import io.waybill.harness.bench.workload.Operation;
+import io.waybill.harness.bench.workload.Rehearsal;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Run.Target;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.BlobLatency;
+import io.waybill.harness.bench.workload.Workload.Fault;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets a catalog up for a workload, and notes what of the workload it cannot be given.
@@ -25,12 +32,16 @@ import org.apache.iceberg.io.FileIO;
  * @param ownCluster whether the generator controls the catalog's processes and disks
  */
 record Preparation(
-        String name, Workload workload, boolean strict, String namespace, boolean ownCluster, long keysLoadedAtMillis) {
-    static Preparation of(String name, Workload workload, boolean strict, boolean ownCluster) {
-        long now = System.currentTimeMillis();
-        String namespace = "bench_" + Long.toString(now, 36);
-        return new Preparation(
-                name, workload, strict, namespace, ownCluster, ownCluster && workload.existingKeys() > 0 ? now : 0);
+        String name, Workload workload, boolean strict, double rehearsalSeconds, boolean ownCluster, long nowMillis) {
+    /** The first step, on a cluster that has not started yet. */
+    void loadKeys(LocalCluster cluster) throws IOException {
+        if (loadsKeys()) {
+            long wipes = workload.faults().stream()
+                    .filter(fault -> fault.action() == Fault.Action.WIPE)
+                    .count();
+            AgedKeys keys = new AgedKeys(namespace(), workload.existingKeys(), nowMillis, (int) workload.tableCount());
+            new KeyStock(keys).load(cluster, wipes, Console::say);
+        }
     }
 
     Run on(List<URI> uris, Map<String, String> properties) {
@@ -39,23 +50,24 @@ record Preparation(
             List<Session> sessions = IntStream.range(0, 2 * uris.size())
                     .mapToObj(clients::session)
                     .toList();
-            boolean waybill = sessions.getFirst().get("v1/nodes").has("nodes");
+            Target target = new Target(uris, sessions.getFirst().get("v1/nodes").has("nodes"), properties);
+
+            String namespace = namespace();
             Warehouse warehouse = Warehouse.discover(sessions.getFirst(), namespace);
-            List<String> notes = notes(waybill);
+            List<String> notes = notes(target.waybill());
             Run run = new Run(
                     name,
                     workload,
                     strict,
-                    new Target(uris, waybill, properties),
+                    target,
                     namespace,
                     warehouse.root(),
                     warehouse.storage(),
-                    keysLoadedAtMillis,
-                    notes);
+                    loadsKeys() ? nowMillis : 0,
+                    notes,
+                    rehearsal(target, namespace + "_rehearsal", sessions));
             Console.say("Creating %,d tables in the namespace %s".formatted(workload.tableCount(), namespace));
-            try (FileIO io = run.openStorage()) {
-                Tables.create(run.layout(), io, sessions);
-            }
+            Tables.create(run, sessions);
             if (!workload.blobLatency().equals(BlobLatency.NONE) && !warehouse.delay(workload.blobLatency())) {
                 notes.add("The storage is not Waybill's blob service, so blob_latency_ms was not applied.");
             }
@@ -63,7 +75,37 @@ record Preparation(
             return run;
         } catch (IllegalStateException | UncheckedIOException e) {
             throw new Failure("Set-up failed. " + e.getMessage(), e);
+        } catch (Interruption.GaveUp e) {
+            throw new Failure("Set-up failed. The catalog has given no final answer for 30 s.", e);
         }
+    }
+
+    private @Nullable Run rehearsal(Target target, String namespace, List<Session> sessions) {
+        if (rehearsalSeconds <= 0) {
+            return null;
+        }
+        Warehouse warehouse = Warehouse.discover(sessions.getFirst(), namespace);
+        Run run = new Run(
+                name,
+                Rehearsal.of(workload, rehearsalSeconds),
+                strict,
+                target,
+                namespace,
+                warehouse.root(),
+                warehouse.storage(),
+                0,
+                List.of(),
+                null);
+        Tables.create(run, sessions);
+        return run;
+    }
+
+    private String namespace() {
+        return "bench_" + Long.toString(nowMillis, 36);
+    }
+
+    private boolean loadsKeys() {
+        return ownCluster && workload.existingKeys() > 0;
     }
 
     private List<String> notes(boolean waybill) {
@@ -77,7 +119,7 @@ record Preparation(
         if (!ownCluster && workload.existingKeys() > 0) {
             notes.add("No existing key is loaded: that takes a stopped cluster of the generator's own.");
         }
-        if (keysLoadedAtMillis == 0
+        if (!loadsKeys()
                 && workload.groups().stream().anyMatch(group -> group.mix().containsKey(Operation.OLD_RETRY))) {
             notes.add("With no existing keys, every old_retry is more than 24 hours old.");
         }

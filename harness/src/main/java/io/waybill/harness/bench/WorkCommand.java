@@ -2,10 +2,12 @@ package io.waybill.harness.bench;
 
 import io.waybill.cli.Failure;
 import io.waybill.harness.bench.log.EventLog;
+import io.waybill.harness.bench.log.Findings;
 import io.waybill.harness.bench.log.Progress;
 import io.waybill.harness.bench.log.RunFolder;
 import io.waybill.harness.bench.log.RunFolder.Summary;
 import io.waybill.harness.bench.worker.Crew;
+import io.waybill.harness.bench.worker.Pace;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.worker.Shard;
 import io.waybill.harness.bench.workload.Run;
@@ -50,12 +52,14 @@ final class WorkCommand implements Callable<Integer> {
         }
         RunFolder folder = new RunFolder(path);
         Run run = folder.run();
+        Findings breaches = new Findings();
         Summary summary;
         try (Crew crew = new Crew(run, number, shards);
                 EventLog log = folder.newLog(number)) {
+            rehearse(run.rehearsal(), breaches);
             Instant start = awaitStart(folder);
             RunClock clock = RunClock.startingAt(start);
-            Shard shard = new Shard(run, crew, clock, log);
+            Shard shard = new Shard(run, crew, clock, Pace.open(), log::add, breaches);
             var cores = CompletableFuture.supplyAsync(
                     () -> CpuMeter.measure(Map.of("", ProcessHandle.current()::pid), run.workload(), clock),
                     Thread::startVirtualThread);
@@ -68,11 +72,26 @@ final class WorkCommand implements Callable<Integer> {
                     shards,
                     start.toEpochMilli(),
                     cores.join().getOrDefault("", 0.0),
-                    shard.breaches().list(),
+                    breaches.list(),
                     shard.errors().list());
         }
         folder.save(number, summary);
         return 0;
+    }
+
+    private void rehearse(@Nullable Run rehearsal, Findings breaches) {
+        if (rehearsal != null) {
+            try (Crew crew = new Crew(rehearsal, number, shards)) {
+                new Shard(
+                                rehearsal,
+                                crew,
+                                new RunClock(System.nanoTime()),
+                                Pace.gentle(rehearsal.workload()),
+                                _ -> {},
+                                breaches)
+                        .run();
+            }
+        }
     }
 
     private Instant awaitStart(RunFolder folder) throws IOException, InterruptedException {

@@ -28,6 +28,8 @@ final class Workers implements AutoCloseable {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + Math.clamp((memory >> 20) / 4 / count, 512, 12_288) + "m",
+                "-Djdk.virtualThreadScheduler.parallelism="
+                        + Math.max(2, Runtime.getRuntime().availableProcessors() / 2 / count),
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"));
         options.addAll(jvmOptions);
         this.folder = folder;

@@ -10,7 +10,6 @@ import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Run.Target;
 import java.net.URI;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.CatalogProperties;
@@ -74,7 +73,7 @@ public final class Clients implements AutoCloseable {
                 CatalogProperties.URI, target.uris().stream().map(URI::toString).collect(joining(",")));
         // The tables that a worker keeps are its cache.
         properties.put("waybill.cache-bytes", "0");
-        return new NativeClient(layout, io, properties, Duration.ofMillis(habits.timeoutMillis()), tablesKept);
+        return new NativeClient(layout, io, properties, habits, tablesKept);
     }
 
     @Override

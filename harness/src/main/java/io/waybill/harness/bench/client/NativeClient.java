@@ -9,6 +9,7 @@ import io.waybill.client.Commit;
 import io.waybill.client.Outcome;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.client.WaybillTable;
+import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Retry;
 import java.io.IOException;
@@ -31,15 +32,15 @@ final class NativeClient implements Client {
     private final Layout layout;
     private final FileIO io;
     private final Map<String, String> properties;
-    private final Duration timeout;
+    private final Habits habits;
     private final int tablesKept;
     private volatile Life life;
 
-    NativeClient(Layout layout, FileIO io, Map<String, String> properties, Duration timeout, int tablesKept) {
+    NativeClient(Layout layout, FileIO io, Map<String, String> properties, Habits habits, int tablesKept) {
         this.layout = layout;
         this.io = io;
         this.properties = properties;
-        this.timeout = timeout;
+        this.habits = habits;
         this.tablesKept = tablesKept;
         this.life = begin();
     }
@@ -93,7 +94,7 @@ final class NativeClient implements Client {
     private Life begin() {
         WaybillCatalog catalog = WaybillCatalog.builder()
                 .io(io)
-                .retries(new GovernedTransport.Policy(timeout))
+                .retries(new GovernedTransport.Policy(Duration.ofMillis(habits.timeoutMillis())))
                 .transport(inner -> new GovernedTransport(inner, this::restart))
                 .build("bench", properties);
         return new Life(
@@ -110,8 +111,10 @@ final class NativeClient implements Client {
         life = begin();
         ended.tables().invalidateAll();
         Thread.startVirtualThread(() -> {
-            // The worker's other operations still use it.
-            sleepUninterruptibly(Retry.PATIENCE.multipliedBy(2));
+            // The worker's other operations and late duplicates still use it.
+            sleepUninterruptibly(
+                    Retry.PATIENCE.plusMillis(habits.timeoutMillis()).plusSeconds((long)
+                            habits.lateDuplicateSeconds()));
             close(ended);
         });
     }

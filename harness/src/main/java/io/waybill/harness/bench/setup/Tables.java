@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.waybill.harness.bench.client.Session;
 import io.waybill.harness.bench.workload.Layout;
+import io.waybill.harness.bench.workload.Run;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -41,10 +42,13 @@ public final class Tables {
         this.io = io;
     }
 
-    public static void create(Layout layout, FileIO io, List<Session> sessions) {
-        Tables tables = new Tables(layout, io);
-        IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
-        layout.forEachTable(table -> tables.register(table, sessions.get(table % sessions.size())));
+    public static void create(Run run, List<Session> sessions) {
+        Layout layout = run.layout();
+        try (FileIO io = run.openStorage()) {
+            Tables tables = new Tables(layout, io);
+            IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
+            layout.forEachTable(table -> tables.register(table, sessions.get(table % sessions.size())));
+        }
     }
 
     private void register(int table, Session session) {

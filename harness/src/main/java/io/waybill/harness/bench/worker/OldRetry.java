@@ -36,13 +36,19 @@ record OldRetry(Stage stage, boolean waybill, Session session, OldCommit commit)
         Group.Client client = run.runsStock(group) ? Group.Client.STOCK : Group.Client.NATIVE;
         OldCommit commit = age < LIFETIME
                 ? keys.near(now - age, table, client)
-                : new OldCommit(Keys.mint(now - age, random), table, client, random.nextLong(2, Long.MAX_VALUE), 1);
+                : new OldCommit(
+                        Keys.mint(now - age, random),
+                        run.namespace(),
+                        table,
+                        client,
+                        random.nextLong(2, Long.MAX_VALUE),
+                        1);
         return new OldRetry(stage, run.target().waybill(), session, commit);
     }
 
     @Override
     public void run() {
-        String path = session.paths().table(stage.layout().name(commit.table())) + commit.endpoint();
+        String path = commit.path(session.paths());
         long ageBefore = age();
         Reply<?> reply = session.submit(
                 path,

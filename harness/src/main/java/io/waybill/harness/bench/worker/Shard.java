@@ -1,22 +1,21 @@
 package io.waybill.harness.bench.worker;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import static java.util.Objects.requireNonNull;
+
 import io.waybill.harness.bench.client.Attempts;
 import io.waybill.harness.bench.client.Client;
 import io.waybill.harness.bench.client.Freshness;
 import io.waybill.harness.bench.client.Interruption;
 import io.waybill.harness.bench.log.Event;
 import io.waybill.harness.bench.log.Event.Result;
-import io.waybill.harness.bench.log.EventLog;
 import io.waybill.harness.bench.log.Findings;
 import io.waybill.harness.bench.log.Progress;
 import io.waybill.harness.bench.workload.Arrival;
 import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Schedule;
 import io.waybill.harness.bench.workload.Workload;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
@@ -24,28 +23,31 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.iceberg.exceptions.ValidationException;
 
 /** One process's share of a run. It starts each operation when it is due, whatever became of earlier ones. */
 public final class Shard implements Runnable {
-    /** Past this many for a group, operations start late. They are still timed from when they were due. */
-    private static final int MOST_IN_FLIGHT = (int) (Runtime.getRuntime().maxMemory() / (256 << 10));
+    /** While this many operations wait for a core, no more start, so that those under way do not time out unserved. */
+    private final Semaphore unscheduled = new Semaphore(64, true);
 
     private final Run run;
     private final Workload workload;
     private final Crew crew;
     private final Stage stage;
     private final Admission admission;
-    private final EventLog log;
+    private final Pace pace;
+    private final Consumer<Event> log;
     private final Findings errors = new Findings();
     private final LongAdder commits = new LongAdder();
     private final LongAdder loads = new LongAdder();
     private final LongAdder gaveUp = new LongAdder();
     private final LongAdder inFlight = new LongAdder();
 
-    public Shard(Run run, Crew crew, RunClock clock, EventLog log) {
-        Findings breaches = new Findings();
+    public Shard(Run run, Crew crew, RunClock clock, Pace pace, Consumer<Event> log, Findings breaches) {
+        this.pace = pace;
         this.run = run;
         this.workload = run.driven();
         this.crew = crew;
@@ -58,15 +60,14 @@ public final class Shard implements Runnable {
     @Override
     public void run() {
         try (ExecutorService duplicates = Executors.newVirtualThreadPerTaskExecutor();
-                ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<Thread> dispatchers = new ArrayList<>();
-            for (int group = 0; group < workload.groups().size(); group++) {
-                // Compactions start ahead of the operations due before them, so they have a dispatcher of their own.
-                Predicate<Arrival> early = arrival -> arrival.operation() == Operation.COMPACTION;
-                dispatchers.add(dispatch(group, early, operations, duplicates));
-                dispatchers.add(dispatch(group, early.negate(), operations, duplicates));
-            }
-            dispatchers.forEach(Uninterruptibles::joinUninterruptibly);
+                ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor();
+                ExecutorService dispatchers = Executors.newCachedThreadPool()) {
+            // Compactions start ahead of the operations due before them, so they have a dispatcher of their own.
+            Predicate<Arrival> early = arrival -> arrival.operation() == Operation.COMPACTION;
+            IntStream.range(0, workload.groups().size()).forEach(group -> {
+                dispatchers.execute(() -> dispatch(group, early, operations, duplicates));
+                dispatchers.execute(() -> dispatch(group, early.negate(), operations, duplicates));
+            });
         }
     }
 
@@ -79,36 +80,39 @@ public final class Shard implements Runnable {
                 stage.breaches().count());
     }
 
-    public Findings breaches() {
-        return stage.breaches();
-    }
-
     public Findings errors() {
         return errors;
     }
 
-    private Thread dispatch(int group, Predicate<Arrival> wanted, Executor operations, Executor duplicates) {
-        double share = workload.groups().get(group).peakRate() / workload.peakRate();
-        Semaphore slots = new Semaphore((int) Math.max(256, share * MOST_IN_FLIGHT));
-        return Thread.ofPlatform()
-                .daemon()
-                .name("dispatcher-" + group)
-                .start(() -> run.schedule(group, stage.layout()).forEachRemaining(arrival -> {
-                    Client client = crew.clientFor(arrival);
-                    if (client != null && wanted.test(arrival)) {
-                        stage.clock().sleepUntil(arrival.startMicros());
-                        slots.acquireUninterruptibly();
-                        inFlight.increment();
-                        operations.execute(() -> {
-                            try {
-                                record(perform(arrival, client, duplicates));
-                            } finally {
-                                inFlight.decrement();
-                                slots.release();
-                            }
-                        });
-                    }
-                }));
+    private void dispatch(int group, Predicate<Arrival> wanted, Executor operations, Executor duplicates) {
+        double share = (workload.groups().get(group).peakRate() / workload.peakRate()
+                        + 1.0 / workload.groups().size())
+                / 2;
+        Semaphore slots = new Semaphore((int) Math.max(2, share * pace.mostInFlight()));
+        for (Schedule schedule = run.schedule(group, stage.layout());
+                schedule.hasNext() && stage.clock().micros() < pace.stopMicros(); ) {
+            Arrival arrival = requireNonNull(schedule.next());
+            Client client = crew.clientFor(arrival);
+            if (client != null && wanted.test(arrival)) {
+                stage.clock().sleepUntil(arrival.startMicros());
+                start(operations, slots, () -> record(perform(arrival, client, duplicates)));
+            }
+        }
+    }
+
+    private void start(Executor operations, Semaphore slots, Runnable operation) {
+        slots.acquireUninterruptibly();
+        unscheduled.acquireUninterruptibly();
+        inFlight.increment();
+        operations.execute(() -> {
+            unscheduled.release();
+            try {
+                operation.run();
+            } finally {
+                inFlight.decrement();
+                slots.release();
+            }
+        });
     }
 
     private Event perform(Arrival arrival, Client client, Executor duplicates) {
@@ -163,7 +167,7 @@ public final class Shard implements Runnable {
     }
 
     private void record(Event event) {
-        log.add(event);
+        log.accept(event);
         if (event.result() == Result.GAVE_UP) {
             gaveUp.increment();
         } else if (event.done()) {

@@ -111,6 +111,10 @@ public final class Layout {
     }
 
     public TableIdentifier name(int table) {
+        return name(namespace, table);
+    }
+
+    public static TableIdentifier name(String namespace, int table) {
         return TableIdentifier.of(namespace, "t" + table);
     }
 

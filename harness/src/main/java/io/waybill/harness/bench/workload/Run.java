@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that worker processes, the check and the report need to know about a run.
@@ -29,7 +30,8 @@ public record Run(
         String root,
         Map<String, String> storage,
         long keysLoadedAtMillis,
-        List<String> notes) {
+        List<String> notes,
+        @Nullable Run rehearsal) {
 
     /** The catalog under test, and the Iceberg properties with which clients reach it and its files. */
     public record Target(List<URI> uris, boolean waybill, Map<String, String> properties) {}
