@@ -22,20 +22,16 @@ final class Applier {
     private final Proposer proposer;
     private final Reads reads;
     private final Digests digests;
-    private volatile LogId applied = new LogId();
+    private final Backlog backlog;
     private volatile long appliedBytes;
 
-    Applier(Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests) {
+    Applier(Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, Backlog backlog) {
         this.store = store;
         this.sequencer = sequencer;
         this.proposer = proposer;
         this.reads = reads;
         this.digests = digests;
-    }
-
-    /** The store may be further on, while a restarted node reads through its log. */
-    LogId applied() {
-        return applied;
+        this.backlog = backlog;
     }
 
     long appliedBytes() {
@@ -60,9 +56,9 @@ final class Applier {
     }
 
     private void advance(LogId id) {
-        applied = id;
+        backlog.advance(id);
         proposer.reached(id.getTerm());
-        reads.reached(id);
+        reads.advanced();
     }
 
     private final class Write {
@@ -70,7 +66,7 @@ final class Applier {
         private final List<Entry> entries = new ArrayList<>();
         private final List<ByteBuffer> digestRequests = new ArrayList<>();
         private final Set<String> origins = new HashSet<>();
-        private LogId last = applied;
+        private LogId last = backlog.applied();
         private long bytes;
 
         void add(Iterator log) {

@@ -18,18 +18,21 @@ final class Callbacks extends StateMachineAdapter {
     private final Leadership leadership;
     private final Sequencer sequencer;
     private final Consumer<String> halt;
+    private final Elections elections;
 
     Callbacks(
             Applier applier,
             Checkpoints checkpoints,
             Leadership leadership,
             Sequencer sequencer,
-            Consumer<String> halt) {
+            Consumer<String> halt,
+            Elections elections) {
         this.applier = applier;
         this.checkpoints = checkpoints;
         this.leadership = leadership;
         this.sequencer = sequencer;
         this.halt = halt;
+        this.elections = elections;
     }
 
     @Override
@@ -65,6 +68,9 @@ final class Callbacks extends StateMachineAdapter {
     @Override
     public void onLeaderStop(Status status) {
         leadership.stopLeading();
+        if (status.getRaftError() == RaftError.ERAFTTIMEDOUT) {
+            elections.resign();
+        }
     }
 
     @Override

@@ -5,7 +5,6 @@ import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
 
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.google.common.collect.Comparators;
 import java.util.List;
 import java.util.function.Function;
@@ -62,9 +61,9 @@ final class DiskGuard {
     }
 
     /** Holds for this node's own candidacy as for another's. */
-    boolean mayElect(RequestVoteRequest candidate) {
+    boolean mayElect(LogId candidatesLastEntry) {
         LogId least = floor;
-        return least != null && reaches(new LogId(candidate.getLastLogIndex(), candidate.getLastLogTerm()), least);
+        return least != null && reaches(candidatesLastEntry, least);
     }
 
     /** Called with each survey of this node's cluster until it is trusted. */

@@ -49,6 +49,7 @@ final class Engine implements AutoCloseable {
     private static final Field BALLOT_BOX = field("ballotBox");
     private static final Field ELECTION_TIMER = field("electionTimer");
     private static final Field VOTE_TIMER = field("voteTimer");
+    private static final Field STEP_DOWN_TIMER = field("stepDownTimer");
     private static final Field TERM = field("currTerm");
     private static final Field LEADER_HEARD_AT = field("lastLeaderTimestamp");
 
@@ -78,6 +79,7 @@ final class Engine implements AutoCloseable {
         RepeatedTimer silenceCheck = (RepeatedTimer) read(ELECTION_TIMER);
         silenceCheck.reset(SILENCE_CHECK_MILLIS);
         silenceCheck.start();
+        ((RepeatedTimer) read(STEP_DOWN_TIMER)).reset(2 * SILENCE_CHECK_MILLIS);
     }
 
     NodeImpl node() {

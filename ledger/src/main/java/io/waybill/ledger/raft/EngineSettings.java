@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft;
 
 import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
@@ -8,30 +9,21 @@ import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.SnapshotStorage;
-import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
-import com.alipay.sofa.jraft.util.StorageOptionsFactory;
+import com.alipay.sofa.jraft.util.SPI;
+import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
+import com.alipay.sofa.jraft.util.timer.HashedWheelTimer;
+import com.alipay.sofa.jraft.util.timer.Timer;
 import java.nio.file.Path;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompressionType;
-import org.rocksdb.RocksDB;
 
 /** Where and why JRaft's defaults do not suit us. */
 final class EngineSettings extends DefaultJRaftServiceFactory {
-    static {
-        RocksDB.loadLibrary();
-        // The log is written once, in order, and soon dropped: compressing it or holding much in memory buys nothing.
-        StorageOptionsFactory.registerRocksDBColumnFamilyOptions(
-                RocksDBLogStorage.class,
-                new ColumnFamilyOptions()
-                        .setCompressionType(CompressionType.NO_COMPRESSION)
-                        .setWriteBufferSize(32 << 20)
-                        .setMaxWriteBufferNumber(4));
-        StorageOptionsFactory.registerRocksDBOptions(
-                RocksDBLogStorage.class,
-                StorageOptionsFactory.getDefaultRocksDBOptions()
-                        .setMaxTotalWalSize(128 << 20)
-                        .setBytesPerSync(1 << 20)
-                        .setKeepLogFileNum(3));
+    /** Named in META-INF/services. JRaft's four timers would each wake every millisecond. */
+    @SPI(priority = 1)
+    public static final class Timers extends DefaultRaftTimerFactory {
+        @Override
+        public Timer createTimer(String name) {
+            return new HashedWheelTimer(Thread.ofPlatform().daemon().name(name).factory(), 10, MILLISECONDS);
+        }
     }
 
     static NodeOptions apply(NodeOptions options, RaftConfig config, Path directory) {
@@ -57,12 +49,12 @@ final class EngineSettings extends DefaultJRaftServiceFactory {
 
     private static void tune(RaftOptions options) {
         options.setSyncMeta(true);
-        options.setEnableLogEntryChecksum(true);
+        // Its table-driven CRC-64 runs under the lock that heartbeats need. Frames and RocksDB have checksums already.
+        options.setEnableLogEntryChecksum(false);
         options.setOpenStatistics(false);
         options.setMaxElectionDelayMs(75);
         options.setMaxAppendBufferSize(8 << 20);
-        options.setMaxReplicatorInflightMsgs(64);
-        options.setMaxLogsInMemoryBytes(256 << 20);
+        options.setMaxLogsInMemoryBytes(512 << 20);
         options.setMaxByteCountPerRpc(2 << 20);
     }
 
@@ -73,12 +65,6 @@ final class EngineSettings extends DefaultJRaftServiceFactory {
 
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
-        return new RocksDBLogStorage(uri, options) {
-            // JRaft's own reset leaves a placeholder entry of term 0, on which it fails if it restarts then.
-            @Override
-            public boolean reset(long nextIndex) {
-                return truncateSuffix(nextIndex - 1) && truncatePrefix(nextIndex);
-            }
-        };
+        return new DiskLog(uri, options);
     }
 }

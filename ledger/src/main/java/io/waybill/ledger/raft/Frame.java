@@ -1,5 +1,7 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
@@ -9,7 +11,9 @@ import io.netty.handler.codec.MessageToMessageDecoder;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * One message between nodes.
@@ -34,6 +38,12 @@ record Frame(int code, long call, long cluster, String from, String to, byte[] b
         pipeline.addLast(new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, 4, 0, 4), new Decoder(), new Encoder());
     }
 
+    private static int checksum(ByteBuffer bytes) {
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        return (int) crc.getValue();
+    }
+
     private static final class Encoder extends MessageToByteEncoder<Frame> {
         @Override
         protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
@@ -45,19 +55,24 @@ record Frame(int code, long call, long cluster, String from, String to, byte[] b
                     .text(frame.from)
                     .text(frame.to)
                     .pack();
-            out.writeInt(head.length + frame.body.length).writeBytes(head).writeBytes(frame.body);
+            int length = head.length + frame.body.length;
+            out.ensureWritable(length + 2 * Integer.BYTES);
+            out.writeInt(length + Integer.BYTES).writeBytes(head).writeBytes(frame.body);
+            out.writeInt(checksum(out.nioBuffer(Integer.BYTES, length)));
         }
     }
 
     private static final class Decoder extends MessageToMessageDecoder<ByteBuf> {
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> out) {
-            Unpacker in = new Unpacker(bytes.nioBuffer());
+            ByteBuf content = bytes.readSlice(bytes.readableBytes() - Integer.BYTES);
+            Unpacker in = new Unpacker(content.nioBuffer());
             int format = in.tag();
             if (format != FORMAT) {
                 throw new IllegalStateException(
                         "It speaks format %d, but this version of Waybill speaks format %d".formatted(format, FORMAT));
             }
+            checkState(checksum(content.nioBuffer()) == bytes.readInt(), "A message was damaged on its way");
             out.add(new Frame(in.tag(), in.number(), in.fixed(), in.text(), in.text(), in.rest()));
         }
     }

@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -10,6 +11,8 @@ import io.waybill.ledger.UnavailableException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** One outgoing connection, and the calls that wait on it. Frames go out in the order of the calls. */
@@ -32,14 +35,26 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
         });
     }
 
-    void call(Frame frame, CompletableFuture<byte[]> reply) {
+    CompletableFuture<byte[]> call(Frame frame, long timeoutMillis) {
+        CompletableFuture<byte[]> reply = new CompletableFuture<>();
         calls.put(frame.call(), reply);
-        var _ = reply.whenComplete((_, _) -> calls.remove(frame.call()));
+        Future<?> timeout = connection
+                .channel()
+                .eventLoop()
+                .schedule(
+                        () -> reply.completeExceptionally(new TimeoutException(frame.to() + " did not answer")),
+                        timeoutMillis,
+                        MILLISECONDS);
+        var _ = reply.whenComplete((_, _) -> {
+            calls.remove(frame.call());
+            timeout.cancel(false);
+        });
         if (isClosed()) {
             fail(reply);
         } else {
             tell(frame);
         }
+        return reply;
     }
 
     long silentNanos() {

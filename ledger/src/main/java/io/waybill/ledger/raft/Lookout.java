@@ -75,9 +75,10 @@ final class Lookout {
             guard.consider(survey);
         }
         if (guard.mayFollow()) {
-            List<Profile> voters = survey.of(roster.voters());
+            Roster current = guard.isTrusted() ? roster : Roster.ofVoters(guard.voters());
+            List<Profile> voters = survey.of(current.voters());
             voters.forEach(voter -> clock.advanceTo(voter.ledgerMillis()));
-            clock.observe(voters.stream().map(Profile::wallMillis).toList(), roster.majority());
+            clock.observe(voters.stream().map(Profile::wallMillis).toList(), current.majority());
         }
     }
 

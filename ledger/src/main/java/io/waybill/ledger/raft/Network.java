@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -23,6 +22,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -78,14 +78,16 @@ final class Network implements AutoCloseable {
         if (!mayReach(peer)) {
             return CompletableFuture.failedFuture(new UnavailableException("No route to " + peer.id()));
         }
-        CompletableFuture<byte[]> reply = new CompletableFuture<>();
-        link(peer, topic).call(frame(peer, topic, calls.incrementAndGet(), body), reply);
-        var _ = reply.orTimeout(timeoutMillis, MILLISECONDS).whenComplete((_, failure) -> {
-            if (failure instanceof TimeoutException) {
-                hangUpIfSilent(peer);
-            }
-        });
-        return reply;
+        try {
+            Frame request = frame(peer, topic, calls.incrementAndGet(), body);
+            return link(peer, topic).call(request, timeoutMillis).whenComplete((_, failure) -> {
+                if (failure instanceof TimeoutException) {
+                    hangUpIfSilent(peer);
+                }
+            });
+        } catch (RejectedExecutionException | IllegalStateException _) {
+            return CompletableFuture.failedFuture(new UnavailableException("This node is stopping"));
+        }
     }
 
     /** Calls peers at once, and waits for those that answer in time. */

@@ -29,8 +29,8 @@ final class Proposer {
         void send(long term, Parcel parcel);
     }
 
-    private static final int MAX_PARCELS_IN_FLIGHT = 4;
-    private static final int PARCEL_BYTES = 512 << 10;
+    private static final int MAX_PARCELS_IN_FLIGHT = 2;
+    private static final int PARCEL_BYTES = 1 << 20;
     private static final int MAX_WAITING = 200_000;
     private static final long MAX_WAITING_BYTES = 128L << 20;
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(400);

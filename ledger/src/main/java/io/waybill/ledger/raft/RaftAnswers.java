@@ -23,18 +23,22 @@ final class RaftAnswers {
     private final RaftServerService service;
     private final DiskGuard guard;
     private final Leadership leadership;
+    private final Elections elections;
+    private final Backlog backlog;
 
-    RaftAnswers(Engine engine, DiskGuard guard, Leadership leadership) {
+    RaftAnswers(Engine engine, DiskGuard guard, Leadership leadership, Elections elections, Backlog backlog) {
         this.engine = engine;
         this.service = engine.node();
         this.guard = guard;
         this.leadership = leadership;
+        this.elections = elections;
+        this.backlog = backlog;
     }
 
     void serve(Dispatcher dispatcher) {
         dispatcher.answer(Topic.APPEND, (_, body) -> append(AppendEntriesRequest.parseFrom(body)));
         dispatcher.answer(Topic.HEARTBEAT, (_, body) -> append(AppendEntriesRequest.parseFrom(body)));
-        dispatcher.answer(Topic.VOTE, (_, body) -> vote(RequestVoteRequest.parseFrom(body)));
+        dispatcher.answer(Topic.VOTE, (from, body) -> vote(from, RequestVoteRequest.parseFrom(body)));
         dispatcher.answer(Topic.TAKE_OVER, (_, body) -> takeOver(TimeoutNowRequest.parseFrom(body)));
         dispatcher.answer(Topic.INSTALL, (_, body) -> install(InstallSnapshotRequest.parseFrom(body)));
         dispatcher.answer(Topic.FILE, (_, body) -> file(GetFileRequest.parseFrom(body)));
@@ -44,13 +48,14 @@ final class RaftAnswers {
     private CompletableFuture<byte[]> append(AppendEntriesRequest request) {
         require(guard.mayFollow());
         leadership.heard(request.getTerm(), request.getServerId(), request.getCommittedIndex());
+        require(backlog.hasRoomFor(request.getData().size()));
         CompletableFuture<byte[]> reply = run(done -> service.handleAppendEntriesRequest(request, done));
         engine.applyKnownCommit();
         return reply;
     }
 
-    private CompletableFuture<byte[]> vote(RequestVoteRequest request) {
-        require(guard.mayElect(request));
+    private CompletableFuture<byte[]> vote(String candidate, RequestVoteRequest request) {
+        require(elections.mayAnswer(candidate, request));
         return runAside(_ -> request.getPreVote()
                 ? service.handlePreVoteRequest(request)
                 : service.handleRequestVoteRequest(request));
@@ -72,7 +77,7 @@ final class RaftAnswers {
 
     private static void require(boolean allowed) {
         if (!allowed) {
-            throw new UnavailableException("This node is not yet sure of its disk");
+            throw new UnavailableException("This node takes no part for now");
         }
     }
 

@@ -25,9 +25,8 @@ import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
-import io.waybill.ledger.UnavailableException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +37,11 @@ final class RaftCalls implements RpcClient {
     /** How JRaft, which finds its transport in a global registry, is led to one node's network. */
     static final class Options extends NodeOptions {
         private final Network network;
-        private final Predicate<RequestVoteRequest> mayStand;
+        private final Elections elections;
 
-        Options(Network network, Predicate<RequestVoteRequest> mayStand) {
+        Options(Network network, Elections elections) {
             this.network = network;
-            this.mayStand = mayStand;
+            this.elections = elections;
         }
     }
 
@@ -63,7 +62,6 @@ final class RaftCalls implements RpcClient {
         }
     }
 
-    private static final int VOTE_TIMEOUT_MILLIS = 5000;
     private static final int SLOWEST_BYTES_PER_MILLI = 2000;
 
     private @Nullable Options options;
@@ -77,47 +75,44 @@ final class RaftCalls implements RpcClient {
     @Override
     public void invokeAsync(
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
-        Message message = (Message) request;
-        Call call = new Call(Peers.member(endpoint), message, timeoutMillis);
-        CompletableFuture<? extends Message> response = switch (message) {
-            case AppendEntriesRequest append ->
-                send(call, isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser());
-            case RequestVoteRequest vote -> canvass(call.peer, vote);
-            case TimeoutNowRequest _ -> send(call, Topic.TAKE_OVER, TimeoutNowResponse.parser());
-            case InstallSnapshotRequest _ -> send(call, Topic.INSTALL, InstallSnapshotResponse.parser());
-            case GetFileRequest _ -> send(call, Topic.FILE, GetFileResponse.parser());
-            default -> CompletableFuture.failedFuture(new UnsupportedOperationException());
+        Member peer = Peers.member(endpoint);
+        Options node = requireNonNull(options);
+        Function<Topic, CompletableFuture<byte[]>> send = topic -> {
+            byte[] body = ((Message) request).toByteArray();
+            return node.network.call(peer, topic, body, timeoutMillis + body.length / SLOWEST_BYTES_PER_MILLI);
         };
-        var _ = response.whenCompleteAsync(callback::complete, callback.executor());
+        switch (request) {
+            case AppendEntriesRequest append ->
+                deliver(
+                        send.apply(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND),
+                        AppendEntriesResponse.parser(),
+                        callback);
+            case RequestVoteRequest ballot ->
+                deliver(node.elections.canvass(peer, ballot), RequestVoteResponse.parser(), callback);
+            case TimeoutNowRequest _ -> deliver(send.apply(Topic.TAKE_OVER), TimeoutNowResponse.parser(), callback);
+            case InstallSnapshotRequest _ ->
+                deliver(send.apply(Topic.INSTALL), InstallSnapshotResponse.parser(), callback);
+            case GetFileRequest _ -> deliver(send.apply(Topic.FILE), GetFileResponse.parser(), callback);
+            default -> callback.complete(null, new UnsupportedOperationException());
+        }
     }
 
-    private record Call(Member peer, Message request, long timeoutMillis) {}
-
-    private CompletableFuture<RequestVoteResponse> canvass(Member peer, RequestVoteRequest vote) {
-        return options().mayStand.test(vote)
-                ? send(new Call(peer, vote, VOTE_TIMEOUT_MILLIS), Topic.VOTE, RequestVoteResponse.parser())
-                : CompletableFuture.failedFuture(new UnavailableException("This node may not stand for election yet"));
+    private static void deliver(CompletableFuture<byte[]> reply, Parser<?> parser, InvokeCallback callback) {
+        var _ = reply.thenApply(bytes -> parse(bytes, parser))
+                .whenCompleteAsync(callback::complete, callback.executor());
     }
 
-    private <T> CompletableFuture<T> send(Call call, Topic topic, Parser<T> parser) {
-        byte[] body = call.request.toByteArray();
-        long timeoutMillis = call.timeoutMillis + body.length / SLOWEST_BYTES_PER_MILLI;
-        return options().network.call(call.peer, topic, body, timeoutMillis).thenApply(reply -> {
-            try {
-                return parser.parseFrom(reply);
-            } catch (InvalidProtocolBufferException e) {
-                throw new IllegalStateException(e);
-            }
-        });
+    private static Object parse(byte[] bytes, Parser<?> parser) {
+        try {
+            return parser.parseFrom(bytes);
+        } catch (InvalidProtocolBufferException e) {
+            throw new IllegalStateException(e);
+        }
     }
 
     /** A heartbeat speaks only of entries that the follower has acknowledged, so it may overtake the others. */
     private static boolean isHeartbeat(AppendEntriesRequest request) {
         return request.getEntriesCount() == 0 && !request.hasData();
-    }
-
-    private Options options() {
-        return requireNonNull(options);
     }
 
     @Override

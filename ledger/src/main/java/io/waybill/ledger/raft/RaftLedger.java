@@ -3,6 +3,7 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
@@ -28,7 +29,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     private final DataDirectory directory;
     private final Replication replication;
-    private final Store store;
+
+    @VisibleForTesting
+    final Store store;
 
     private RaftLedger(DataDirectory directory, Replication replication) {
         this.directory = directory;

@@ -32,24 +32,28 @@ final class Reads {
     private final Engine engine;
     private final Network network;
     private final Leadership leadership;
+    private final Backlog backlog;
+    private final Coalescer<LogId> confirmations = new Coalescer<>(this::confirm);
     private final Deque<Group> groups = new ArrayDeque<>();
     private @Nullable Group joinable;
-    private volatile LogId applied = new LogId();
-    private long askingTerm;
+    private volatile long askedTerm;
+    private boolean asking;
     private @Nullable String closed;
 
-    Reads(RaftConfig config, Engine engine, Network network, Leadership leadership) {
+    Reads(RaftConfig config, Engine engine, Network network, Leadership leadership, Backlog backlog) {
         this.config = config;
         this.engine = engine;
         this.network = network;
         this.leadership = leadership;
+        this.backlog = backlog;
     }
 
     void serve(Dispatcher dispatcher) {
         dispatcher.answer(
                 Topic.READ_INDEX,
-                (_, _) ->
-                        confirm().thenApply(id -> LogIds.write(id, new Packer()).pack()));
+                (_, _) -> confirmations
+                        .get()
+                        .thenApply(id -> LogIds.write(id, new Packer()).pack()));
     }
 
     CompletableFuture<Void> sync() {
@@ -58,12 +62,10 @@ final class Reads {
         return current.copy();
     }
 
-    /** A new leader is asked at once, without waiting for the old one's answer. */
-    void reached(LogId id) {
-        boolean newTerm = id.getTerm() != applied.getTerm();
-        applied = id;
+    /** The store has moved on. If that is into a new term, its leader is asked without waiting for the old one. */
+    void advanced() {
         release();
-        if (newTerm) {
+        if (backlog.applied().getTerm() > askedTerm) {
             ask();
         }
     }
@@ -99,28 +101,29 @@ final class Reads {
     }
 
     private void ask() {
-        long term = applied.getTerm();
+        long term = backlog.applied().getTerm();
         Member leader = leadership.leaderOf(term);
         List<Group> askers = leader == null ? List.of() : gather(term);
         if (leader == null || askers.isEmpty()) {
             return;
         }
         CompletableFuture<LogId> answer = leader.equals(config.self)
-                ? confirm().orTimeout(QUESTION_TIMEOUT_MILLIS, MILLISECONDS)
+                ? confirmations.get()
                 : network.call(leader, Topic.READ_INDEX, new byte[0], QUESTION_TIMEOUT_MILLIS)
                         .thenApply(reply -> LogIds.read(new Unpacker(reply)));
-        var _ = answer.whenCompleteAsync((id, _) -> answered(term, askers, id), Engine.THREADS);
+        var _ = answer.whenComplete((id, _) -> answered(term, askers, id));
     }
 
     /** Those whom a question sent from now on will serve, unless one is already on its way to this term's leader. */
     private synchronized List<Group> gather(long term) {
-        if (askingTerm >= term) {
+        if (asking && askedTerm >= term) {
             return List.of();
         }
         List<Group> askers =
                 groups.stream().filter(group -> group.index == UNKNOWN).toList();
         if (!askers.isEmpty()) {
-            askingTerm = term;
+            asking = true;
+            askedTerm = term;
             joinable = null;
         }
         return askers;
@@ -128,8 +131,8 @@ final class Reads {
 
     private void answered(long term, List<Group> askers, @Nullable LogId committed) {
         synchronized (this) {
-            if (askingTerm == term) {
-                askingTerm = 0;
+            if (askedTerm == term) {
+                asking = false;
             }
             if (committed == null) {
                 return;
@@ -144,7 +147,8 @@ final class Reads {
     private void release() {
         List<Group> served = new ArrayList<>();
         synchronized (this) {
-            while (!groups.isEmpty() && groups.getFirst().index <= applied.getIndex()) {
+            while (!groups.isEmpty()
+                    && groups.getFirst().index <= backlog.applied().getIndex()) {
                 served.add(groups.remove());
             }
         }
@@ -154,10 +158,10 @@ final class Reads {
     /** Runs on the leader. It answers only after its term's first tick, so that readers see the present time too. */
     private CompletableFuture<LogId> confirm() {
         long term = leadership.termLed();
-        if (term == 0 || term != applied.getTerm()) {
+        if (term == 0 || term != backlog.applied().getTerm()) {
             return CompletableFuture.failedFuture(new UnavailableException("This node does not lead"));
         }
-        return engine.confirmCommit(term);
+        return engine.confirmCommit(term).orTimeout(QUESTION_TIMEOUT_MILLIS, MILLISECONDS);
     }
 
     private static void fail(Group group, String reason) {

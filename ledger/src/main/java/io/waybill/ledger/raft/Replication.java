@@ -3,9 +3,7 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.NodeOptions;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.util.Utils;
 import io.waybill.ledger.store.Store;
 import java.io.IOException;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class Replication implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
     private static final Duration PULSE = Duration.ofMillis(25);
-    private static final long MAX_LAG_ENTRIES = 5000;
 
     final Store store;
     final Proposer proposer;
@@ -38,11 +35,13 @@ final class Replication implements AutoCloseable {
     private final Network network;
     private final Engine engine;
     private final Leadership leadership;
+    private final Backlog backlog;
     private final LedgerClock clock = new LedgerClock(System::nanoTime);
     private final Sequencer sequencer;
     private final Applier applier;
     private final Marks marks;
     private final DiskGuard guard;
+    private final Elections elections;
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
             4, Thread.ofPlatform().daemon().name("raft-chore-", 0).factory());
     private final AtomicReference<@Nullable String> stopped = new AtomicReference<>();
@@ -56,13 +55,15 @@ final class Replication implements AutoCloseable {
         network = new Network(config, security, directory::cluster);
         engine = new Engine(config);
         leadership = new Leadership(config);
-        sequencer = new Sequencer(config.self, engine, network, leadership, clock);
+        backlog = new Backlog(engine, leadership);
+        sequencer = new Sequencer(config.self, engine, network, leadership, clock, backlog);
         proposer = new Proposer(sequencer::send, config.patience);
-        reads = new Reads(config, engine, network, leadership);
+        reads = new Reads(config, engine, network, leadership, backlog);
         digests = new Digests(store, network, config.patience);
-        applier = new Applier(store, sequencer, proposer, reads, digests);
+        applier = new Applier(store, sequencer, proposer, reads, digests, backlog);
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks);
+        elections = new Elections(config.self, engine, network, guard, leadership, backlog);
         membership = new Membership(config, engine, network, leadership);
     }
 
@@ -84,7 +85,7 @@ final class Replication implements AutoCloseable {
                 engine.roster(),
                 leadership.term(),
                 engine.commitIndex(),
-                applier.applied().getIndex(),
+                backlog.applied().getIndex(),
                 proposer.pending(),
                 problem());
     }
@@ -122,7 +123,7 @@ final class Replication implements AutoCloseable {
                 "%s holds a ledger but does not say of which cluster. Start with an empty directory",
                 config.directory);
         NodeOptions options = options(directory.raft());
-        options.setFsm(new Callbacks(applier, checkpoints, leadership, sequencer, this::halt));
+        options.setFsm(new Callbacks(applier, checkpoints, leadership, sequencer, this::halt, elections));
         engine.start(options);
     }
 
@@ -137,15 +138,16 @@ final class Replication implements AutoCloseable {
     }
 
     private NodeOptions options(Path folder) {
-        return EngineSettings.apply(new RaftCalls.Options(network, this::mayStand), config, folder);
+        return EngineSettings.apply(new RaftCalls.Options(network, elections), config, folder);
     }
 
     private void startTalking() {
         Lookout lookout = new Lookout(config, directory, network, engine, guard, marks, clock);
-        Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt);
-        Dispatcher dispatcher = new Dispatcher(config, directory::cluster, this::heartbeatsEnded);
-        new RaftAnswers(engine, guard, leadership).serve(dispatcher);
+        Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, backlog);
+        Dispatcher dispatcher = new Dispatcher(config, directory::cluster, elections::leaderGone);
+        new RaftAnswers(engine, guard, leadership, elections, backlog).serve(dispatcher);
         new RosterChanges(engine, network).serve(dispatcher);
+        elections.serve(dispatcher);
         sequencer.serve(dispatcher);
         reads.serve(dispatcher);
         digests.serve(dispatcher);
@@ -175,32 +177,15 @@ final class Replication implements AutoCloseable {
         var _ = chores.scheduleWithFixedDelay(guarded, 0, period.toMillis(), MILLISECONDS);
     }
 
-    private boolean mayStand(RequestVoteRequest ballot) {
-        if (!ballot.getPreVote()) {
-            engine.paceBallot(ballot.getTerm() - Math.max(leadership.term(), ballot.getLastLogTerm()) - 1);
-        }
-        return guard.mayElect(ballot);
-    }
-
-    /** A leader whose process has died closes its connections, and then there is no need to wait out its silence. */
-    private void heartbeatsEnded(String peer) {
-        Member leader = leadership.leaderInTouch();
-        if (leader != null && leader.id().equals(peer)) {
-            engine.giveUpOnLeader();
-        }
-    }
-
     private @Nullable String problem() {
         String reason = stopped.get();
-        LogId applied = applier.applied();
         if (reason != null) {
             return reason;
         } else if (!guard.isTrusted()) {
             return guard.doubt();
         } else if (leadership.leaderInTouch() == null) {
             return "It is not in touch with a leader";
-        } else if (applied.getTerm() < leadership.term()
-                || applied.getIndex() < leadership.leaderCommitIndex() - MAX_LAG_ENTRIES) {
+        } else if (backlog.isLong()) {
             return "It is catching up";
         }
         return null;

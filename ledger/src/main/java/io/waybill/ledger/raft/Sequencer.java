@@ -36,16 +36,18 @@ final class Sequencer {
     private final Network network;
     private final Leadership leadership;
     private final LedgerClock clock;
+    private final Backlog backlog;
     private final Map<Long, RangeSet<Long>> takenBySession = new HashMap<>();
     private long term;
     private long appendedAt;
 
-    Sequencer(Member self, Engine engine, Network network, Leadership leadership, LedgerClock clock) {
+    Sequencer(Member self, Engine engine, Network network, Leadership leadership, LedgerClock clock, Backlog backlog) {
         this.self = self;
         this.engine = engine;
         this.network = network;
         this.leadership = leadership;
         this.clock = clock;
+        this.backlog = backlog;
     }
 
     void serve(Dispatcher dispatcher) {
@@ -91,7 +93,7 @@ final class Sequencer {
     }
 
     private synchronized void take(String from, long toTerm, Parcel parcel) {
-        if (toTerm != term || toTerm != leadership.termLed()) {
+        if (toTerm != term || toTerm != leadership.termLed() || !backlog.hasRoomFor(parcel.bytes())) {
             return;
         }
         RangeSet<Long> taken = takenBySession.computeIfAbsent(parcel.session(), _ -> TreeRangeSet.create());

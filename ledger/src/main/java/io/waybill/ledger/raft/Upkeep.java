@@ -12,23 +12,32 @@ final class Upkeep {
     private final DiskGuard guard;
     private final Marks marks;
     private final Consumer<String> halt;
+    private final Backlog backlog;
     private volatile long flushes;
     private long checkpointedBytes;
     private final Stall logStall = new Stall("The log has not reached the disk");
     private final Stall storeStall = new Stall("The store has applied nothing");
 
-    Upkeep(RaftConfig config, Engine engine, Applier applier, DiskGuard guard, Marks marks, Consumer<String> halt) {
+    Upkeep(
+            RaftConfig config,
+            Engine engine,
+            Applier applier,
+            DiskGuard guard,
+            Marks marks,
+            Consumer<String> halt,
+            Backlog backlog) {
         this.config = config;
         this.engine = engine;
         this.applier = applier;
         this.guard = guard;
         this.marks = marks;
         this.halt = halt;
+        this.backlog = backlog;
     }
 
     /** May block on the disk. */
     void tend() {
-        LogId applied = applier.applied();
+        LogId applied = backlog.applied();
         engine.flush();
         engine.refreshRoster();
         flushes = flushes() + 1;
@@ -45,9 +54,7 @@ final class Upkeep {
     /** Never blocks. Time is counted in calls, so that a pause of the whole process is not taken for a stall. */
     void watch(Duration period) {
         logStall.check(flushes(), true, period);
-        long applied = applier.applied().getIndex();
-        // The last few entries may change the members, which the store does not see.
-        storeStall.check(applied, engine.commitIndex() > applied + 100, period);
+        storeStall.check(backlog.applied().getIndex(), !backlog.isEmpty(), period);
     }
 
     private long flushes() {

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
@@ -33,6 +34,7 @@ import org.HdrHistogram.Histogram;
  * as possible. The fault is {@code none}, or {@code KILL}, {@code STOP} or {@code cut} for the leader, a second in.
  */
 final class LogBenchmark {
+    private static final int TABLES = 30_000;
     private static final int MAX_IN_FLIGHT = 3000;
 
     private record Child(Process process, BufferedReader replies) {
@@ -122,6 +124,12 @@ final class LogBenchmark {
         RaftLedger ledger =
                 RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
                         .mayReach(_ -> !cut));
+        if (ledger.rows().get(head(0)) == null && place == 0) {
+            List<Edit> tables = IntStream.range(0, TABLES)
+                    .<Edit>mapToObj(table -> new Edit.Put(head(table), new byte[0]))
+                    .toList();
+            ledger.propose(new Command(null, List.of(), tables)).join();
+        }
         for (String line; (line = IO.readln()) != null; ) {
             if (line.equals("cut")) {
                 cut = !cut;
@@ -185,18 +193,20 @@ final class LogBenchmark {
                 .formatted(micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3);
     }
 
-    /** About 1.2 KB, shaped like a commit to one of 30,000 tables: a key, a condition, a head and a snapshot row. */
+    /** About 1.2 KB, shaped like a commit to one table: a key, a condition, a head and a snapshot row. */
     private static Command command(Random random) {
         UUID key = new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | random.nextLong());
-        int table = random.nextInt(30_000);
+        int table = random.nextInt(TABLES);
         byte[] snapshot =
-                new Packer().tag(2).fixed(table).fixed(random.nextLong()).pack();
+                new Packer().tag(2).fixed(table).fixed(System.nanoTime()).pack();
         return new Command(
                 new Command.Claim(key, random.nextLong(), noise(random, 32)),
-                List.of(new Condition.Absent(snapshot)),
-                List.of(
-                        new Edit.Put(new Packer().tag(1).fixed(table).pack(), noise(random, 300)),
-                        new Edit.Put(snapshot, noise(random, 800))));
+                List.of(new Condition.StartsWith(head(table), new byte[0])),
+                List.of(new Edit.Put(head(table), noise(random, 300)), new Edit.Put(snapshot, noise(random, 800))));
+    }
+
+    private static byte[] head(int table) {
+        return new Packer().tag(1).fixed(table).pack();
     }
 
     /** Half random, since real rows compress. */

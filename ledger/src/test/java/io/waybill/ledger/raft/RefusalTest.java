@@ -16,6 +16,8 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,14 +91,28 @@ class RefusalTest {
     }
 
     @Test
+    void haltsWhenItsStoreIsStuck() {
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            cluster.tuning = config -> config.stuckAfter(Duration.ofSeconds(3));
+            String leader = cluster.startAll().leader();
+            String stuck = cluster.others(leader).getFirst();
+            synchronized (cluster.node(stuck).store) {
+                IntStream.range(0, 20).forEach(i -> cluster.write(leader, "row " + i));
+                await().untilAsserted(() -> assertThat(cluster.halts.get(stuck)).contains("applied nothing for 3 s"));
+            }
+            assertThat(cluster.halts).containsOnlyKeys(stuck);
+        }
+    }
+
+    @Test
     void hangsUpOnAPeerOfAnotherFormat() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).startAll();
                 Socket socket = new Socket(
                         InetAddress.getLoopbackAddress(), cluster.member("n1").raftPort())) {
             socket.setSoTimeout(30_000);
             DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-            out.writeInt(5);
-            out.write(bytes("\2next"));
+            out.writeInt(8);
+            out.write(bytes("\2unknown"));
             assertThat(socket.getInputStream().read()).isEqualTo(-1);
             cluster.write("n1", "row");
         }

@@ -1,0 +1,75 @@
+package io.waybill.ledger.raft;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.waybill.ledger.UnavailableException;
+import java.util.concurrent.CompletableFuture;
+
+/** Stands between JRaft and its ballots, to apply the disk guard and to make elections short. */
+final class Elections {
+    private static final int REPLY_TIMEOUT_MILLIS = 5000;
+
+    private final Member self;
+    private final Engine engine;
+    private final Network network;
+    private final DiskGuard guard;
+    private final Leadership leadership;
+    private final Backlog backlog;
+    private final Multiset<String> awaited = ConcurrentHashMultiset.create();
+
+    Elections(Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, Backlog backlog) {
+        this.self = self;
+        this.engine = engine;
+        this.network = network;
+        this.guard = guard;
+        this.leadership = leadership;
+        this.backlog = backlog;
+    }
+
+    void serve(Dispatcher dispatcher) {
+        dispatcher.hear(Topic.RESIGN, (leader, _) -> leaderGone(leader));
+    }
+
+    /** A leader that hears no majority may still be heard by it, and saves it the wait. */
+    void resign() {
+        engine.roster().voters().forEach(voter -> network.tell(voter, Topic.RESIGN, new byte[0]));
+    }
+
+    /** Asks a voter for its vote, or first whether it would give it. */
+    CompletableFuture<byte[]> canvass(Member voter, RequestVoteRequest ballot) {
+        // A node with much to apply would be slow to serve, so it gives the others the first chance.
+        boolean yields = ballot.getPreVote() && backlog.isLong() && leadership.leaderInTouch() != null;
+        if (yields || !guard.mayElect(lastEntry(ballot))) {
+            return CompletableFuture.failedFuture(new UnavailableException("This node may not stand yet"));
+        }
+        if (!ballot.getPreVote()) {
+            engine.paceBallot(ballot.getTerm() - Math.max(leadership.term(), ballot.getLastLogTerm()) - 1);
+        }
+        awaited.add(voter.id());
+        return network.call(voter, Topic.VOTE, ballot.toByteArray(), REPLY_TIMEOUT_MILLIS)
+                .whenComplete((_, _) -> awaited.remove(voter.id()));
+    }
+
+    /** When two nodes sound each other out at once, only one agrees, or both would stand and split the vote. */
+    boolean mayAnswer(String candidate, RequestVoteRequest ballot) {
+        boolean crossed = ballot.getPreVote()
+                && awaited.contains(candidate)
+                && self.id().compareTo(candidate) < 0
+                && lastEntry(ballot).equals(engine.lastEntry());
+        return guard.mayElect(lastEntry(ballot)) && !crossed;
+    }
+
+    /** There is no need to wait out the silence of a leader that has resigned, or whose connection has closed. */
+    void leaderGone(String peer) {
+        Member leader = leadership.leaderInTouch();
+        if (leader != null && leader.id().equals(peer)) {
+            engine.giveUpOnLeader();
+        }
+    }
+
+    private static LogId lastEntry(RequestVoteRequest ballot) {
+        return new LogId(ballot.getLastLogIndex(), ballot.getLastLogTerm());
+    }
+}
