@@ -2,8 +2,10 @@ package io.waybill.cli;
 
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
+import io.waybill.cli.admin.GrantCommands;
 import io.waybill.cli.admin.KeyCommand;
 import io.waybill.cli.admin.MemberCommands;
+import io.waybill.cli.admin.PrincipalCommands;
 import io.waybill.cli.admin.TableCommands;
 import io.waybill.server.ConfigException;
 import java.io.IOException;
@@ -29,6 +31,8 @@ import picocli.CommandLine.ScopeType;
             MemberCommands.class,
             TableCommands.class,
             KeyCommand.class,
+            PrincipalCommands.class,
+            GrantCommands.class,
             BackupCommands.class,
             ImportCommand.class
         })

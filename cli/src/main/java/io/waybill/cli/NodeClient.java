@@ -1,5 +1,7 @@
 package io.waybill.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
@@ -17,23 +19,51 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLContext;
 import org.apache.iceberg.util.JsonUtil;
 
 /** Calls the HTTP API of the first node that answers. Whatever goes wrong is a {@link Failure}. */
 public final class NodeClient {
-    private static final HttpClient HTTP = HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(3))
-            .build();
+    private static final HttpClient PLAIN = builder().build();
 
     private final List<URI> nodes;
     private final Duration timeout;
+    private final HttpClient http;
+    private final String token;
 
     public NodeClient(List<URI> nodes, Duration timeout) {
+        this(nodes, timeout, PLAIN, "");
+    }
+
+    private NodeClient(List<URI> nodes, Duration timeout, HttpClient http, String token) {
+        this.http = http;
+        this.token = token;
         this.nodes = List.copyOf(nodes);
         this.timeout = timeout;
+    }
+
+    public NodeClient trusting(SSLContext authority) {
+        return new NodeClient(nodes, timeout, builder().sslContext(authority).build(), token);
+    }
+
+    public NodeClient withToken(String bearer) {
+        return new NodeClient(nodes, timeout, http, bearer);
+    }
+
+    public String token() {
+        return token;
+    }
+
+    /** Trades {@code name:secret} for a token. */
+    public String logIn(String credential) {
+        HttpRequest.Builder request = HttpRequest.newBuilder()
+                .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credential.getBytes(UTF_8)))
+                .header("Content-Type", "application/x-www-form-urlencoded")
+                .POST(BodyPublishers.ofString("grant_type=client_credentials"));
+        return call(request, "/v1/oauth/tokens", true).path("access_token").asText();
     }
 
     public JsonNode get(String path) {
@@ -56,11 +86,14 @@ public final class NodeClient {
 
     /** A change moves on to the next node only if it cannot have reached this one. */
     private JsonNode call(HttpRequest.Builder request, String path, boolean repeatable) {
+        if (!token.isEmpty()) {
+            request.header("Authorization", "Bearer " + token);
+        }
         List<String> silent = new ArrayList<>();
         for (URI node : nodes) {
             try {
                 request.uri(node.resolve(path)).timeout(timeout);
-                return read(node, HTTP.send(request.build(), BodyHandlers.ofString()));
+                return read(node, http.send(request.build(), BodyHandlers.ofString()));
             } catch (ConnectException | HttpConnectTimeoutException e) {
                 silent.add(node + " (cannot connect)");
             } catch (IOException e) {
@@ -77,6 +110,10 @@ public final class NodeClient {
         throw new Failure("No node answers at " + String.join(", ", silent) + ".");
     }
 
+    private static HttpClient.Builder builder() {
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3));
+    }
+
     private static JsonNode read(URI node, HttpResponse<String> response) {
         JsonNode body;
         try {
@@ -86,7 +123,8 @@ public final class NodeClient {
         }
         if (response.statusCode() / 100 != 2) {
             throw new Failure(
-                    Terminal.safe(body.at("/error/message").asText(node + " answered " + response.statusCode() + ".")));
+                    Terminal.safe(body.at(body.has("error_description") ? "/error_description" : "/error/message")
+                            .asText(node + " answered " + response.statusCode() + ".")));
         }
         return body;
     }

@@ -2,13 +2,10 @@ package io.waybill.server;
 
 import static java.util.stream.Collectors.toMap;
 
-import com.google.common.net.HostAndPort;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpServerOptions;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
@@ -19,6 +16,7 @@ import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.IcebergApi;
+import io.waybill.server.api.Service;
 import io.waybill.server.console.Console;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
@@ -28,7 +26,8 @@ import io.waybill.server.metrics.Overview;
 import io.waybill.server.routing.Links;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.Router;
-import io.waybill.server.security.OpenGate;
+import io.waybill.server.security.AccessControl;
+import io.waybill.server.security.AuditLog;
 import io.waybill.storage.Storage;
 import java.net.URI;
 import java.nio.file.Path;
@@ -38,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +48,8 @@ public final class Node implements AutoCloseable {
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
 
     private final NodeConfig config;
+    private final SecurityConfig security;
+    private final @Nullable AuditLog audit;
     private final Duration stopDelay;
     private final FileIO storage;
     private final RaftLedger raft;
@@ -57,23 +59,27 @@ public final class Node implements AutoCloseable {
     private final Catalog catalog;
     private final Metrics metrics;
     private final Listener listener;
+    private final List<Route> routes = new ArrayList<>();
 
     private Node(NodeConfig config, Seams seams) {
         this.config = config;
+        security = new SecurityConfig(config);
         stopDelay = config.duration(Option.STOP_DELAY);
         Listener.Limits limits = config.limits();
         storage = seams.storage().apply(openStorage(config));
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(seams.clock().withZone(ZoneOffset.UTC))
+                        .tls(security.tls())
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);
         vertx = Vertx.vertx(new VertxOptions()
                 .setEventLoopPoolSize(limits.threads())
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
-        Links links = new Links(vertx, new HttpClientOptions(), limits.threads());
+        AccessControl access = security.accessControl(ledger);
+        Links links = new Links(vertx, security.peerOptions(), limits.threads(), access.peerToken());
         liveness = new Liveness(config.id(), this::addresses, raft::sync, links, seams.mayReach());
-        ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, this::uriOf, config.backupDirectory());
+        ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
         metrics = new Metrics(new Gauges(config.id(), cluster::health, raft::stats, config.dataDirectory()));
         router = new Router(liveness, Catalog::routeOf, metrics.atOwner(this::serve));
         catalog = new Catalog(
@@ -83,16 +89,20 @@ public final class Node implements AutoCloseable {
                 Platform.system(),
                 request -> router.route(request).join());
 
-        List<Route> routes = new ArrayList<>();
-        routes.addAll(
-                new IcebergApi(metrics.atEntry(router::route), new SpareKeys(ledger, seams.clock()), config.client())
-                        .routes());
+        audit = security.auditLog(seams.clock());
+        Service entry = access.policy().apply(metrics.atEntry(router::route));
         routes.addAll(cluster.routes());
-        routes.addAll(new Overview(config.id(), cluster::health, this::uriOf, metrics, router).routes());
+        routes.addAll(access.routes());
+        if (audit != null) {
+            entry = audit.watch(entry);
+            routes.replaceAll(audit::watch);
+        }
+        routes.addAll(new IcebergApi(entry, new SpareKeys(ledger, seams.clock()), config.client()).routes());
+        routes.addAll(new Overview(config.id(), cluster::health, security::uriOf, metrics, router).routes());
         routes.addAll(Console.routes());
         routes.add(metrics.route());
         routes.addAll(router.routes());
-        listener = new Listener(routes, new OpenGate(config.hostNames()), limits);
+        listener = new Listener(routes, access.gate(), limits);
     }
 
     /** Returns once the node listens. {@code /readyz} says when it can serve. */
@@ -109,6 +119,11 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** Everything that the node answers. */
+    public List<Route> routes() {
+        return List.copyOf(routes);
+    }
+
     /** Turns unready, gives its tables to the other nodes, finishes its requests and hands over leadership. */
     @Override
     public void close() {
@@ -123,15 +138,14 @@ public final class Node implements AutoCloseable {
     private void listen() {
         int port = config.self().httpPort();
         try {
-            listener.listen(
-                    vertx, new HttpServerOptions().setHost(config.bind()).setPort(port));
+            listener.listen(vertx, security.serverOptions());
         } catch (Exception e) {
             release();
             throw new ConfigException("Cannot listen on %s:%d: %s".formatted(config.bind(), port, e.getMessage()));
         }
         liveness.start(vertx);
         sweepLater();
-        LOG.info("Node {} listens on {}", config.id(), uriOf(config.self()));
+        LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
 
     private void sweepLater() {
@@ -150,6 +164,9 @@ public final class Node implements AutoCloseable {
         metrics.close();
         raft.close();
         storage.close();
+        if (audit != null) {
+            audit.close();
+        }
     }
 
     private Reply serve(Request request) {
@@ -157,11 +174,7 @@ public final class Node implements AutoCloseable {
     }
 
     private Map<String, URI> addresses() {
-        return raft.status().roster().all().stream().collect(toMap(Member::id, this::uriOf));
-    }
-
-    private URI uriOf(Member member) {
-        return URI.create("http://" + HostAndPort.fromParts(member.host(), member.httpPort()));
+        return raft.status().roster().all().stream().collect(toMap(Member::id, security::uriOf));
     }
 
     private static FileIO openStorage(NodeConfig config) {

@@ -121,10 +121,6 @@ public final class NodeConfig {
         return text(Option.HTTP_BIND).isEmpty() ? self().host() : text(Option.HTTP_BIND);
     }
 
-    List<String> hostNames() {
-        return list(Option.ALLOWED_HOSTS);
-    }
-
     Listener.Limits limits() {
         return new Listener.Limits(
                 count(Option.HTTP_THREADS), count(Option.MAX_CONNECTIONS), bytes(Option.MAX_BUFFERED));

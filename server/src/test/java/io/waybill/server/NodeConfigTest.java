@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,30 @@ class NodeConfigTest {
                 .hasMessageContainingAll("'members'", "id=host:httpPort:raftPort");
         assertThatThrownBy(new NodeConfig(Map.of("node.id", "n2", "members", "n1=host:1:2"))::self)
                 .hasMessageContaining("node.address");
+    }
+
+    @Test
+    void aNodeBeyondLoopbackMustBeProtectedOrToldNotToBe() throws IOException {
+        String node = "node.id=n1\nmembers=n1=127.0.0.1:1:2\n";
+        String pem = Files.createFile(dir.resolve("some.pem")).toString();
+        String tls = "tls.certificate=%s\ntls.key=%s\ntls.authority=%s\n".formatted(pem, pem, pem);
+        String secret = "auth.admin-secret=" + "x".repeat(32) + "\n";
+        String everywhere = node + "http.bind=0.0.0.0\n";
+
+        for (String refused : List.of(everywhere, everywhere + tls, everywhere + secret)) {
+            assertThatThrownBy(() -> security(refused)).hasMessageContaining("insecure=true");
+        }
+        assertThatThrownBy(() -> security(node + "auth.admin-secret=hunter2"))
+                .hasMessageContaining("32 or more")
+                .hasMessageNotContaining("hunter2");
+        assertThatThrownBy(() -> security(node + "tls.key=" + pem)).hasMessageContaining("tls.certificate");
+        assertThat(security(node).tls()).isNull();
+        assertThat(security(everywhere + "insecure=true").tls()).isNull();
+        assertThat(security(everywhere + tls + secret).tls()).isNotNull();
+    }
+
+    private SecurityConfig security(String text) throws IOException {
+        return new SecurityConfig(load(text, Map.of()));
     }
 
     private NodeConfig load(String text, Map<String, String> environment) throws IOException {

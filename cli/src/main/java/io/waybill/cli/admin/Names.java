@@ -53,7 +53,7 @@ final class Names {
         return encode(String.join("\u001f", levels));
     }
 
-    private static List<String> levels(String name) {
+    static List<String> levels(String name) {
         List<String> levels = new ArrayList<>(List.of(""));
         PIECE.matcher(name).results().forEach(piece -> {
             if (piece.group().equals(".")) {

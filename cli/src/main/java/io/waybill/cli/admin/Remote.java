@@ -5,6 +5,7 @@ import io.waybill.cli.NodeClient;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of a command that calls a running cluster. */
@@ -19,6 +20,9 @@ final class Remote extends Output {
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long a node has to answer.")
     private int timeoutSeconds;
+
+    @Mixin
+    private final Login login = new Login();
 
     /** For a call that a healthy node answers at once. */
     NodeClient client() {
@@ -36,6 +40,7 @@ final class Remote extends Output {
                 throw new Failure("A node's URI looks like http://host:8181, not '" + uri + "'.");
             }
         }
-        return new NodeClient(uris, timeoutSeconds > 0 ? Duration.ofSeconds(timeoutSeconds) : usualTimeout);
+        return login.apply(
+                new NodeClient(uris, timeoutSeconds > 0 ? Duration.ofSeconds(timeoutSeconds) : usualTimeout));
     }
 }

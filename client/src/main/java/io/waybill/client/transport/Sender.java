@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -106,7 +107,7 @@ public record Sender(
 
     /** A node refuses a token before it looks up the key, so that answer says nothing about an earlier sending. */
     private static Answer trusted(Call call, Answer answer, boolean inDoubt) {
-        if (inDoubt && call.isChange() && (answer.status() == 401 || answer.status() == 403)) {
+        if (inDoubt && call.isChange() && List.of(401, 403, 419).contains(answer.status())) {
             throw giveUp(call, new RESTException("Not authorized to resend: %s", answer.text()));
         }
         return answer;

@@ -1,13 +1,9 @@
 package io.waybill.harness.faults;
 
-import io.waybill.cli.ClusterPlan;
-import java.nio.file.Path;
-import io.waybill.harness.faults.node.FaultyNode;
-import io.waybill.harness.faults.node.PlantedBug;
-
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.check.Checker;
@@ -20,11 +16,14 @@ import io.waybill.harness.faults.history.Violation;
 import io.waybill.harness.faults.load.Load;
 import io.waybill.harness.faults.nemesis.Fault;
 import io.waybill.harness.faults.nemesis.Stage;
+import io.waybill.harness.faults.node.FaultyNode;
+import io.waybill.harness.faults.node.PlantedBug;
 import io.waybill.harness.faults.wire.Network;
 import io.waybill.harness.faults.wire.Proxy;
 import io.waybill.harness.faults.wire.Tap;
 import java.io.PrintWriter;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.LocalTime;
 import java.time.ZoneId;

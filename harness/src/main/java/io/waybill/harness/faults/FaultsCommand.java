@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.failover.FailoverCommand;
 import io.waybill.harness.faults.nemesis.Fault;
-import io.waybill.harness.faults.node.FaultyNode;
 import io.waybill.harness.faults.node.PlantedBug;
 import java.io.IOException;
 import java.io.PrintWriter;

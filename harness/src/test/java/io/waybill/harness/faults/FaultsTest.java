@@ -6,7 +6,6 @@ import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.history.Promise;
 import io.waybill.harness.faults.history.Violation;
 import io.waybill.harness.faults.nemesis.Fault;
-import io.waybill.harness.faults.node.FaultyNode;
 import io.waybill.harness.faults.node.PlantedBug;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -39,6 +39,14 @@ public record Call(
         return Objects.requireNonNullElse(header(name), fallback);
     }
 
+    /** What follows a scheme in the {@code Authorization} header, or empty. */
+    public String credentials(String scheme) {
+        String header = header("Authorization", "");
+        return header.regionMatches(true, 0, scheme + " ", 0, scheme.length() + 1)
+                ? header.substring(scheme.length()).strip()
+                : "";
+    }
+
     public JsonNode json() {
         try {
             return JsonUtil.mapper().readTree(body);

@@ -2,6 +2,8 @@ package io.waybill.server.http;
 
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a request away before it reaches the catalog. Nothing is recorded. */
 public final class Rejection extends RuntimeException {
@@ -16,7 +18,20 @@ public final class Rejection extends RuntimeException {
         this.reason = reason;
     }
 
-    Reply reply() {
+    /** The rejection with which a future failed, or null if it failed otherwise. */
+    public static @Nullable Rejection in(@Nullable Throwable failure) {
+        return switch (failure) {
+            case Rejection rejection -> rejection;
+            case CompletionException wrapper -> in(wrapper.getCause());
+            case null, default -> null;
+        };
+    }
+
+    public String reason() {
+        return reason;
+    }
+
+    public Reply reply() {
         Reply reply = Reply.error(problem, reason);
         return switch (problem) {
             case OVERLOADED -> reply.with("Retry-After", 1);

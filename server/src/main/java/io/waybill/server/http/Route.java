@@ -19,7 +19,7 @@ public record Route(String method, String path, Access access, Function<Call, Co
     /** Who may call a route on a cluster with authentication. */
     public enum Access {
         ANYONE,
-        /** Any principal. */
+        /** Any principal that holds a grant. */
         READER,
         /** Any principal, where a wrong refusal could make the client delete files that a commit made live. */
         WRITER,
@@ -55,5 +55,9 @@ public record Route(String method, String path, Access access, Function<Call, Co
                 return Reply.error(Problem.BAD_REQUEST, String.valueOf(e.getMessage()));
             }
         });
+    }
+
+    public Route openTo(Access callers) {
+        return new Route(method, path, callers, handler);
     }
 }

@@ -27,11 +27,14 @@ public final class Links {
     private static final int CONNECTIONS_PER_PEER = 8192;
 
     private final List<Lane> lanes = new CopyOnWriteArrayList<>();
+    private final String authorization;
 
     /** A pool that stays on one event loop, so that forwarding a request that came in on that loop wakes no other thread. */
     private record Lane(Thread thread, Context loop, HttpClient client) {}
 
-    public Links(Vertx vertx, HttpClientOptions options, int threads) {
+    /** @param token shows other nodes that this is one of them */
+    public Links(Vertx vertx, HttpClientOptions options, int threads, String token) {
+        authorization = "Bearer " + token;
         options.setConnectTimeout(2000).setMaxChunkSize(64 << 10);
         PoolOptions pool = new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_PEER / threads);
         Supplier<Deployable> lane = () -> loop -> {
@@ -64,13 +67,14 @@ public final class Links {
         return lanes.get(ThreadLocalRandom.current().nextInt(lanes.size()));
     }
 
-    private static Future<byte[]> send(HttpClientRequest request, Buffer body, CompletableFuture<byte[]> reply) {
+    private Future<byte[]> send(HttpClientRequest request, Buffer body, CompletableFuture<byte[]> reply) {
+        request.exceptionHandler(reply::completeExceptionally);
         var _ = reply.whenComplete((_, failure) -> {
             if (failure != null) {
                 request.reset();
             }
         });
-        return request.exceptionHandler(_ -> {})
+        return request.putHeader(HttpHeaders.AUTHORIZATION, authorization)
                 .send(body)
                 .expecting(HttpResponseExpectation.SC_OK)
                 .compose(Links::body);

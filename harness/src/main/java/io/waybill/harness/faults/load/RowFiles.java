@@ -1,7 +1,5 @@
 package io.waybill.harness.faults.load;
 
-import java.util.random.RandomGenerator;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
@@ -11,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -26,7 +25,6 @@ import org.apache.iceberg.types.Types;
 final class RowFiles {
     /** Gets few appends, so that overwrites of it sometimes conflict and sometimes land. */
     static final int QUIET_PARTITION = 0;
-
 
     static final Schema SCHEMA = new Schema(
             Types.NestedField.required(1, "part", Types.IntegerType.get()),

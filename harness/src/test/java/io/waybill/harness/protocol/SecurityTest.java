@@ -1,0 +1,369 @@
+package io.waybill.harness.protocol;
+
+import static io.waybill.harness.protocol.Commit.historyOf;
+import static io.waybill.harness.protocol.SecureCluster.ADMIN;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jwt.PlainJWT;
+import io.waybill.cli.Main;
+import io.waybill.client.WaybillCatalog;
+import io.waybill.harness.protocol.Rest.Answer;
+import io.waybill.protocol.Headers;
+import io.waybill.server.http.Route;
+import io.waybill.server.http.Route.Access;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.CleanableFailure;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes with TLS and authentication. Each test has a namespace, and a principal that may write to it. */
+class SecurityTest {
+    private static final Duration HOUR = Duration.ofHours(1);
+    /** Names something to change for every operation. */
+    private static final String ANY_CHANGE = """
+            {"name": "t", "namespace": ["private"], "principal": "oidc:x", "level": "read",
+             "source": %1$s, "destination": %1$s, "table-changes": [{"identifier": %1$s}]}
+            """.formatted("{\"namespace\": [\"private\"], \"name\": \"t\"}");
+
+    private static MockProvider provider;
+    private static SecureCluster cluster;
+    private static RESTCatalog admin;
+    private static Table privateTable;
+
+    private final String team = "team" + UUID.randomUUID().toString().substring(0, 8);
+    private final String credential =
+            waybill("principal", "add", team).get("credential").asText();
+    private final String token = cluster.token(credential);
+    private final TableIdentifier name = TableIdentifier.of(team, "t");
+    private final String path = "/v1/namespaces/" + team + "/tables/t";
+
+    @AutoClose
+    private final RESTCatalog catalog;
+
+    private final Table table;
+
+    SecurityTest() {
+        admin.createNamespace(name.namespace());
+        waybill("grant", "set", team, "write", "--namespace", team);
+        catalog = cluster.open(new RESTCatalog(), "credential", credential);
+        table = catalog.createTable(name, Commit.SCHEMA);
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws Exception {
+        provider = new MockProvider();
+        cluster = new SecureCluster(dir, 3, provider.settings());
+        admin = cluster.open(new RESTCatalog(), "credential", ADMIN);
+        admin.createNamespace(Namespace.of("private"));
+        privateTable = admin.createTable(TableIdentifier.of("private", "t"), Commit.SCHEMA);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        admin.close();
+        cluster.close();
+        provider.close();
+    }
+
+    @Test
+    void everyEndpointRefusesAMissingExpiredOrUnderPrivilegedToken() throws JOSEException {
+        waybill("grant", "set", "oidc:late", "admin", "--catalog");
+        Rest expired = cluster.withToken(provider.sign(provider.claims("late", HOUR.negated())), 1);
+        Rest stranger = cluster.withToken(provider.sign(provider.claims("stranger", HOUR)), 2);
+        Rest neighbour = cluster.withToken(token, 0);
+
+        for (Route route : cluster.nodes.getFirst().routes()) {
+            String endpoint = route.method() + " " + route.path();
+            if (route.access() == Access.ANYONE) {
+                assertThat(endpoint).matches("GET /(livez|readyz|console.*)?|POST /v1/oauth/tokens");
+                continue;
+            }
+            boolean peer = route.access() == Access.PEER;
+            assertThat(call(cluster.anonymous(0), route)).as(endpoint).isEqualTo(401);
+            assertThat(call(expired, route)).as(endpoint).isEqualTo(route.access() == Access.WRITER ? 419 : 401);
+            assertThat(call(stranger, route)).as(endpoint).isEqualTo(peer ? 401 : 403);
+            if (!endpoint.matches("GET /(metrics|v1/(config|nodes|namespaces|keys/.*|admin/grants))|.*/metrics")) {
+                assertThat(call(neighbour, route)).as(endpoint).isEqualTo(peer ? 401 : 403);
+            }
+        }
+    }
+
+    @Test
+    void routesBetweenNodesNeedMoreThanAnAdminsTokenOrACertificate() throws Exception {
+        String ping = "/internal/v1/n2/n1/ping";
+        Rest asAdmin = cluster.withToken(cluster.token(ADMIN), 0);
+
+        assertThat(asAdmin.post(ping, "").text()).contains("certificate");
+        assertThat(cluster.withNodeCertificate()
+                        .with("Authorization", "Bearer x")
+                        .post(ping, "")
+                        .text())
+                .contains("own nodes");
+        await().until(() ->
+                asAdmin.get("/v1/nodes").json().findValuesAsText("live").equals(List.of("true", "true", "true")));
+    }
+
+    @Test
+    void eachLevelIncludesThoseBelowAndListingsShowOnlyWhatIsGranted() {
+        TableIdentifier shared = TableIdentifier.of("private", team);
+        admin.createTable(shared, Commit.SCHEMA);
+        assertThat(catalog.listNamespaces()).containsExactly(name.namespace());
+
+        waybill("grant", "set", team, "read", "--table", shared.toString());
+        assertThat(catalog.listTables(shared.namespace())).containsExactly(shared);
+        assertForbidden(
+                () -> catalog.loadTable(shared).updateProperties().set("a", "b").commit());
+
+        waybill("grant", "set", team, "write", "--table", shared.toString());
+        catalog.loadTable(shared).updateProperties().set("a", "b").commit();
+        assertForbidden(() -> catalog.dropTable(shared));
+
+        waybill("grant", "set", team, "admin", "--table", shared.toString());
+        assertForbidden(() -> catalog.renameTable(shared, TableIdentifier.of("private", "other")));
+        String grant = "{\"principal\": \"oidc:friend\", \"level\": \"read\", \"namespace\": [\"private\"]%s}";
+        Rest rest = cluster.withToken(token, 1);
+        assertThat(rest.post("/v1/admin/grants", grant.formatted(", \"table\": \"" + team + "\""))
+                        .status())
+                .isEqualTo(204);
+        assertThat(rest.post("/v1/admin/grants", grant.formatted("")).status()).isEqualTo(403);
+        assertThat(catalog.dropTable(shared)).isTrue();
+    }
+
+    @Test
+    void aRevokedGrantHidesNoCommitThatLandedAndAdmitsNoNewOne() {
+        String key = Rest.newKey();
+        Commit landed = Commit.appendTo(table);
+        assertThat(cluster.withToken(token, 0)
+                        .keyed(key)
+                        .post(path, landed.body())
+                        .status())
+                .isEqualTo(200);
+        table.refresh();
+        Commit next = Commit.appendTo(table);
+
+        waybill("grant", "revoke", team, "--namespace", team);
+
+        for (int node = 0; node < 3; node++) {
+            Rest rest = cluster.withToken(token, node);
+            Answer resent = rest.keyed(key).post(path, landed.body());
+            assertThat(resent.status()).isEqualTo(200);
+            assertThat(resent.header(Headers.SNAPSHOT_ID)).isEqualTo(Long.toString(landed.snapshotId()));
+            assertThat(rest.post(path, next.body()).status()).isEqualTo(403);
+            assertThat(rest.get(path).status()).isEqualTo(403);
+        }
+        // Its client has deleted the files of the refused commit, so a delayed copy must not land.
+        waybill("grant", "set", team, "write", "--namespace", team);
+        assertThat(cluster.withToken(token, 1).post(path, next.body()).status()).isEqualTo(403);
+        assertThat(historyOf(table)).containsExactly(landed.snapshotId());
+    }
+
+    @Test
+    void aTokenThatStopsHoldingMakesNoClientDeleteFiles() {
+        String key = Rest.newKey();
+        Commit landed = Commit.appendTo(table);
+        assertThat(cluster.withToken(token, 0)
+                        .keyed(key)
+                        .post(path, landed.body())
+                        .status())
+                .isEqualTo(200);
+        table.refresh();
+        TableOperations operations = ((HasTableOperations) table).operations();
+
+        String renewed = waybill("principal", "rotate", team).get("credential").asText();
+
+        assertThat(cluster.logIn(credential).status()).isEqualTo(401);
+        assertThat(cluster.withToken(token, 1)
+                        .keyed(key)
+                        .post(path, landed.body())
+                        .status())
+                .isEqualTo(419);
+        assertThatThrownBy(() -> operations.commit(
+                        operations.current(), operations.current().replaceProperties(Map.of("a", "b"))))
+                .hasMessageContaining("419")
+                .isNotInstanceOf(CleanableFailure.class);
+        assertThat(cluster.withToken(cluster.token(renewed), 2)
+                        .keyed(key)
+                        .post(path, landed.body())
+                        .replayed())
+                .isTrue();
+    }
+
+    @Test
+    void aKeyTellsOtherPrincipalsNothing() {
+        String key = Rest.newKey();
+        cluster.withToken(token, 0).keyed(key).post(path, Commit.appendTo(table).body());
+
+        assertThat(cluster.withToken(token, 1).get("/v1/keys/" + key).text()).contains("committed");
+        assertThat(cluster.withToken(cluster.token(ADMIN), 1)
+                        .get("/v1/keys/" + key)
+                        .text())
+                .contains("unseen");
+    }
+
+    @Test
+    void aLocationDoesNotReachAnotherTablesFiles() throws IOException {
+        String theirs = privateTable.location();
+        DataFile theirFile = Commit.newFile(privateTable);
+        TableIdentifier other = TableIdentifier.of(team, "other");
+
+        assertForbidden(() ->
+                catalog.buildTable(other, Commit.SCHEMA).withLocation(theirs).create());
+        assertForbidden(() -> catalog.buildTable(other, Commit.SCHEMA)
+                .withProperty("write.data.path", theirs)
+                .createTransaction());
+        assertForbidden(() -> catalog.registerTable(other, theirs + "/metadata/any.json"));
+        assertForbidden(() -> table.updateLocation().setLocation(theirs).commit());
+        assertForbidden(() ->
+                table.updateProperties().set("write.metadata.path", theirs).commit());
+        assertForbidden(() -> table.newAppend().appendFile(theirFile).commit());
+        assertForbidden(() -> catalog.buildView(other)
+                .withSchema(Commit.SCHEMA)
+                .withDefaultNamespace(other.namespace())
+                .withQuery("spark", "select 1")
+                .withLocation(theirs)
+                .create());
+        try (WaybillCatalog ours = cluster.open(new WaybillCatalog(), "credential", credential)) {
+            assertForbidden(
+                    () -> ours.loadTable(name).newAppend().appendFile(theirFile).commit());
+            ours.loadTable(name).newAppend().appendFile(Commit.newFile(table)).commit();
+        }
+
+        Transaction staged = catalog.buildTable(other, Commit.SCHEMA).createTransaction();
+        staged.newAppend().appendFile(Commit.newFile(staged.table())).commit();
+        staged.commitTransaction();
+        // What an admin brought in from elsewhere can still be carried along.
+        admin.loadTable(name).newAppend().appendFile(theirFile).commit();
+        table.refresh();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        assertThat(historyOf(table)).hasSize(3);
+    }
+
+    @Test
+    void theProvidersTokensCountOnlyForThisCatalogAndUnderTheirOwnNames() throws Exception {
+        waybill("grant", "set", "oidc:" + team, "read", "--namespace", team);
+        assertThat(load(provider.sign(provider.claims(team, HOUR)))).isEqualTo(200);
+        assertThat(load(provider.sign(provider.claims("admin", HOUR)))).isEqualTo(403);
+
+        try (MockProvider unknown = new MockProvider()) {
+            assertThat(List.of(
+                            provider.sign(provider.claims(team, HOUR).audience("another service")),
+                            provider.sign(provider.claims(team, HOUR).issuer("https://another.example")),
+                            provider.sign(provider.claims("admin", HOUR).issuer("waybill")),
+                            provider.sign(provider.claims(team, HOUR).expirationTime(null)),
+                            provider.sign(provider.claims(team, HOUR)
+                                    .notBeforeTime(Date.from(Instant.now().plus(HOUR)))),
+                            unknown.sign(provider.claims(team, HOUR)),
+                            new PlainJWT(provider.claims(team, HOUR).build()).serialize(),
+                            token.substring(0, token.length() - 8) + "AAAAAAAA",
+                            "nonsense"))
+                    .allSatisfy(bad -> assertThat(load(bad)).isEqualTo(401));
+        }
+    }
+
+    @Test
+    void aRemovedPrincipalLeavesNothingToItsSuccessor() {
+        waybill("principal", "remove", team);
+        assertThat(load(token)).isEqualTo(401);
+
+        String successor = waybill("principal", "add", team).get("credential").asText();
+        assertThat(load(token)).isEqualTo(401);
+        assertThat(load(cluster.token(successor))).isEqualTo(403);
+        assertThat(waybill("grant", "list").findValuesAsText("principal")).doesNotContain(team);
+    }
+
+    @Test
+    void theAuditLogSaysWhoChangedWhatAndHoldsNoSecret() {
+        table.newAppend().appendFile(Commit.newFile(table)).commit();
+        assertForbidden(() -> catalog.dropTable(name));
+        Path log = cluster.dir.resolve("n1/audit/audit-0.jsonl");
+
+        await().untilAsserted(() -> assertThat(Files.readAllLines(log))
+                .filteredOn(line -> line.contains(team))
+                .map(line -> JsonUtil.mapper().readTree(line))
+                .map(line -> line.get("principal").asText() + " "
+                        + line.get("operation").asText() + " " + line.get("status"))
+                .containsExactly(
+                        "admin POST /v1/admin/principals 200",
+                        "admin CREATE_NAMESPACE 200",
+                        "admin POST /v1/admin/grants 204",
+                        team + " CREATE_TABLE 200",
+                        team + " COMMIT_TABLE 200",
+                        team + " DROP_TABLE 403"));
+        assertThat(log)
+                .content()
+                .contains(Long.toString(table.currentSnapshot().snapshotId()))
+                .doesNotContain(credential.substring(team.length() + 1), token);
+    }
+
+    @Test
+    void ourTokensExpireAndAStockClientRenewsItsOwn(@TempDir Path dir) throws Exception {
+        try (SecureCluster brief = new SecureCluster(dir, 1, Map.of("auth.token-lifetime", "3s"));
+                RESTCatalog client = brief.open(new RESTCatalog(), "credential", ADMIN)) {
+            Rest later = brief.withToken(brief.token(ADMIN), 0);
+
+            await().until(() -> later.get("/v1/namespaces").text().contains("expired"));
+            await().ignoreExceptions().until(() -> client.listNamespaces().isEmpty());
+        }
+    }
+
+    private int load(String bearer) {
+        return cluster.withToken(bearer, 1).get(path).status();
+    }
+
+    private static int call(Rest rest, Route route) {
+        String path = route.path().replace("{namespace}", "private").replaceAll("\\{\\w+}", "t");
+        return rest.send(route.method(), path, route.method().equals("POST") ? ANY_CHANGE : "")
+                .status();
+    }
+
+    private static void assertForbidden(Runnable action) {
+        assertThatThrownBy(action::run).isInstanceOf(ForbiddenException.class);
+    }
+
+    /** Runs the command line as the admin. */
+    private static JsonNode waybill(String... arguments) {
+        StringWriter out = new StringWriter();
+        String[] all = Stream.concat(
+                        Stream.of(arguments),
+                        Stream.of(
+                                "--json",
+                                "--uri=" + cluster.uri(0),
+                                "--credential=" + ADMIN,
+                                "--ca=" + cluster.authority()))
+                .toArray(String[]::new);
+        int status = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(out))
+                .execute(all);
+        assertThat(status).as(out.toString()).isZero();
+        return JsonUtil.parse(out.toString(), json -> json);
+    }
+}

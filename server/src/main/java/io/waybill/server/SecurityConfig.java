@@ -1,0 +1,163 @@
+package io.waybill.server;
+
+import com.google.common.net.HostAndPort;
+import io.vertx.core.http.ClientAuth;
+import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TCPSSLOptions;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.RaftConfig;
+import io.waybill.server.security.AccessControl;
+import io.waybill.server.security.AuditLog;
+import io.waybill.server.security.Oidc;
+import java.net.InetAddress;
+import java.net.MalformedURLException;
+import java.net.URI;
+import java.net.URL;
+import java.net.UnknownHostException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The settings for TLS and authentication, checked as a whole before the node opens anything. */
+final class SecurityConfig {
+    private static final int MIN_SECRET_LENGTH = 32;
+
+    private final NodeConfig config;
+    private final RaftConfig.@Nullable Tls tls;
+    private final @Nullable Oidc oidc;
+    private final Duration tokenLifetime;
+
+    SecurityConfig(NodeConfig config) {
+        this.config = config;
+        tls = isAnySet(Option.TLS_CERTIFICATE, Option.TLS_KEY, Option.TLS_AUTHORITY)
+                ? new RaftConfig.Tls(file(Option.TLS_CERTIFICATE), file(Option.TLS_KEY), file(Option.TLS_AUTHORITY))
+                : null;
+        oidc = isAnySet(Option.OIDC_ISSUER, Option.OIDC_AUDIENCE, Option.OIDC_KEYS) ? oidc() : null;
+        tokenLifetime = config.duration(Option.TOKEN_LIFETIME);
+        if (authenticates() && required(Option.ADMIN_SECRET).length() < MIN_SECRET_LENGTH) {
+            throw new ConfigException("The setting 'auth.admin-secret' must be %d or more random characters"
+                    .formatted(MIN_SECRET_LENGTH));
+        }
+        if (!config.flag(Option.INSECURE)) {
+            requireProtected(config.bind());
+            requireProtected(config.self().host());
+        }
+    }
+
+    private boolean authenticates() {
+        return oidc != null || isAnySet(Option.ADMIN_SECRET);
+    }
+
+    RaftConfig.@Nullable Tls tls() {
+        return tls;
+    }
+
+    AccessControl accessControl(Ledger ledger) {
+        List<String> hosts = new ArrayList<>(config.list(Option.ALLOWED_HOSTS));
+        hosts.add(config.self().host());
+        AccessControl control = authenticates()
+                ? AccessControl.byTokens(ledger, config.text(Option.ADMIN_SECRET), tokenLifetime, oidc)
+                : AccessControl.open(hosts);
+        return tls == null ? control : control.withPeerCertificates();
+    }
+
+    @Nullable
+    AuditLog auditLog(InstantSource clock) {
+        if (!authenticates() && !isAnySet(Option.AUDIT_DIR)) {
+            return null;
+        }
+        Path directory = isAnySet(Option.AUDIT_DIR)
+                ? Path.of(config.text(Option.AUDIT_DIR))
+                : config.dataDirectory().resolve("audit");
+        return new AuditLog(directory, config.bytes(Option.AUDIT_SIZE), clock);
+    }
+
+    URI uriOf(Member member) {
+        return URI.create(
+                (tls == null ? "http://" : "https://") + HostAndPort.fromParts(member.host(), member.httpPort()));
+    }
+
+    /** One certificate serves a node's clients and proves it to its peers. Clients need none. */
+    HttpServerOptions serverOptions() {
+        HttpServerOptions options = new HttpServerOptions()
+                .setHost(config.bind())
+                .setPort(config.self().httpPort());
+        return secured(options.setClientAuth(ClientAuth.REQUEST));
+    }
+
+    HttpClientOptions peerOptions() {
+        return secured(new HttpClientOptions());
+    }
+
+    private <T extends TCPSSLOptions> T secured(T options) {
+        if (tls != null) {
+            options.setSsl(true)
+                    .setTrustOptions(
+                            new PemTrustOptions().addCertPath(tls.authority().toString()))
+                    .setKeyCertOptions(new PemKeyCertOptions()
+                            .setCertPath(tls.certificateChain().toString())
+                            .setKeyPath(tls.privateKey().toString()));
+        }
+        return options;
+    }
+
+    private void requireProtected(String host) {
+        if (!(authenticates() && tls != null) && !isLoopback(host)) {
+            throw new ConfigException(
+                    host + " is beyond loopback, so the node needs 'auth.admin-secret' and the 'tls.*' settings."
+                            + " To run without them, open to all who can reach it, set insecure=true");
+        }
+    }
+
+    private Oidc oidc() {
+        String keys = required(Option.OIDC_KEYS);
+        try {
+            URL url = URI.create(keys).toURL();
+            if (!url.getProtocol().equals("https") && !isLoopback(url.getHost())) {
+                throw new ConfigException("The setting 'auth.oidc.jwks-uri' must use https");
+            }
+            return new Oidc(
+                    required(Option.OIDC_ISSUER), required(Option.OIDC_AUDIENCE), config.text(Option.OIDC_CLAIM), url);
+        } catch (MalformedURLException e) {
+            throw new ConfigException("The setting 'auth.oidc.jwks-uri' must be a URL, not '%s'".formatted(keys));
+        }
+    }
+
+    private Path file(Option option) {
+        Path file = Path.of(required(option)).toAbsolutePath();
+        if (!Files.isReadable(file)) {
+            throw new ConfigException(
+                    "The setting '%s' does not name a file that the node can read".formatted(option.key));
+        }
+        return file;
+    }
+
+    private String required(Option option) {
+        if (!isAnySet(option)) {
+            throw new ConfigException("The setting '%s' is required with the others of its kind".formatted(option.key));
+        }
+        return config.text(option);
+    }
+
+    private boolean isAnySet(Option... options) {
+        return Stream.of(options).anyMatch(option -> !config.text(option).isEmpty());
+    }
+
+    private static boolean isLoopback(String host) {
+        try {
+            return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+        } catch (UnknownHostException e) {
+            throw new ConfigException("The host '%s' is unknown".formatted(host));
+        }
+    }
+}

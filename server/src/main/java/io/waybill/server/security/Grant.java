@@ -1,0 +1,51 @@
+package io.waybill.server.security;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Enums;
+import java.util.List;
+import java.util.Locale;
+import org.apache.iceberg.util.JsonUtil;
+
+/** A level of access to a scope, which a principal holds or a request needs. */
+record Grant(String principal, Level level, Scope scope) {
+    /** Each level includes those before it. */
+    enum Level {
+        /** To see that something exists. Any grant gives this on the namespaces that lead to it. */
+        NONE,
+        READ,
+        WRITE,
+        ADMIN;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    static Grant parse(JsonNode json) {
+        String name = JsonUtil.getString("level", json).toUpperCase(Locale.ROOT);
+        Level level = Enums.getIfPresent(Level.class, name).orNull();
+        checkArgument(level != null, "A level is read, write, admin or none");
+        List<String> namespace = JsonUtil.getStringList("namespace", json);
+        String table = json.hasNonNull("table") ? JsonUtil.getString("table", json) : "";
+        checkArgument(!json.hasNonNull("table") || !table.isEmpty(), "A table's name cannot be empty");
+        checkArgument(table.isEmpty() || !namespace.isEmpty(), "A table needs a namespace");
+        return new Grant(JsonUtil.getString("principal", json), level, new Scope(namespace, table));
+    }
+
+    ObjectNode toJson() {
+        ObjectNode json = JsonUtil.mapper().createObjectNode();
+        json.put("principal", principal).put("level", level.toString());
+        scope.namespace().forEach(json.putArray("namespace")::add);
+        return scope.table().isEmpty() ? json : json.put("table", scope.table());
+    }
+
+    String describeLack() {
+        return level == Level.NONE
+                ? "Principal '%s' has no grant in %s".formatted(principal, scope)
+                : "Principal '%s' needs the grant '%s' on %s".formatted(principal, level, scope);
+    }
+}

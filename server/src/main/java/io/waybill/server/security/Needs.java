@@ -1,0 +1,79 @@
+package io.waybill.server.security;
+
+import static io.waybill.server.security.Grant.Level.ADMIN;
+import static io.waybill.server.security.Grant.Level.NONE;
+import static io.waybill.server.security.Grant.Level.READ;
+import static io.waybill.server.security.Grant.Level.WRITE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Request;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.security.Grant.Level;
+import java.io.IOException;
+import java.util.List;
+import org.apache.iceberg.catalog.TableIdentifierParser;
+import org.apache.iceberg.util.JsonUtil;
+
+/** The grants that each operation needs. */
+final class Needs {
+    private final Request request;
+
+    private Needs(Request request) {
+        this.request = request;
+    }
+
+    /** @throws Rejection if the body does not say what the request is about */
+    static List<Grant> of(Request request) {
+        try {
+            return new Needs(request).list();
+        } catch (IOException | RuntimeException e) {
+            throw new Rejection(Problem.BAD_REQUEST, "The body does not name what it changes: " + e.getMessage());
+        }
+    }
+
+    private List<Grant> list() throws IOException {
+        List<String> levels = List.of(request.namespace().levels());
+        Scope path = new Scope(levels, request.name());
+        return switch (request.operation()) {
+            case LOOK_UP_KEY -> List.of();
+            case LIST_NAMESPACES -> List.of(need(NONE, parent()));
+            case LOAD_NAMESPACE, NAMESPACE_EXISTS, LIST_TABLES, LIST_VIEWS -> List.of(need(NONE, path));
+            case LOAD_TABLE, LOAD_CHANGES, TABLE_EXISTS, LOAD_VIEW, VIEW_EXISTS -> List.of(need(READ, path));
+            case COMMIT_TABLE, APPEND, REPLACE_VIEW -> List.of(need(WRITE, path));
+            case CREATE_TABLE, CREATE_VIEW ->
+                List.of(need(WRITE, new Scope(levels, JsonUtil.getString("name", body()))));
+            case COMMIT_TRANSACTION ->
+                body().path("table-changes")
+                        .valueStream()
+                        .map(change -> need(WRITE, table("identifier", change)))
+                        .toList();
+            case CREATE_NAMESPACE -> List.of(need(ADMIN, new Scope(JsonUtil.getStringList("namespace", body()), "")));
+            case UPDATE_NAMESPACE, DROP_NAMESPACE, DROP_TABLE, UNDROP_TABLE, UNREGISTER_TABLE, DROP_VIEW ->
+                List.of(need(ADMIN, path));
+            case RENAME_TABLE, RENAME_VIEW ->
+                List.of(need(ADMIN, table("source", body())), need(WRITE, table("destination", body())));
+            // A metadata file can name any location.
+            case REGISTER_TABLE, REGISTER_VIEW ->
+                List.of(need(ADMIN, Scope.CATALOG), need(ADMIN, new Scope(levels, JsonUtil.getString("name", body()))));
+            case TURN -> List.of(need(ADMIN, Scope.CATALOG));
+        };
+    }
+
+    private Scope parent() {
+        String parent = request.parameters().getOrDefault("parent", "");
+        return parent.isEmpty() ? Scope.CATALOG : new Scope(List.of(parent.split("\u001f", -1)), "");
+    }
+
+    private JsonNode body() throws IOException {
+        return JsonUtil.mapper().readTree(request.body());
+    }
+
+    private static Scope table(String field, JsonNode json) {
+        return Scope.of(TableIdentifierParser.fromJson(JsonUtil.get(field, json)));
+    }
+
+    private Grant need(Level level, Scope scope) {
+        return new Grant(request.caller().principal(), level, scope);
+    }
+}

@@ -1,0 +1,82 @@
+package io.waybill.server.security;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.Reply;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Route;
+import io.waybill.server.http.Urls;
+import io.waybill.server.security.Tokens.Bearer;
+import java.util.Base64;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import org.apache.iceberg.util.JsonUtil;
+
+/** OAuth2 as Iceberg's clients use it: client credentials, and token exchange, with which the Java client renews. */
+record TokenApi(Tokens tokens, RuleBook rules) {
+    private static final String EXCHANGE = "urn:ietf:params:oauth:grant-type:token-exchange";
+
+    Route route() {
+        return Route.of("POST /v1/oauth/tokens", Route.Access.ANYONE, this::answer);
+    }
+
+    private Reply answer(Call call) {
+        Map<String, String> form = Urls.parameters(new String(call.body(), ISO_8859_1));
+        String type = form.getOrDefault("grant_type", "");
+        if (!type.equals("client_credentials") && !type.equals(EXCHANGE)) {
+            return error(400, "unsupported_grant_type", "grant_type must be client_credentials or " + EXCHANGE);
+        }
+        Rules current = rules.current().join();
+        try {
+            return Reply.json(object().put("access_token", tokens.issue(current, principal(call, form, current)))
+                            .put("token_type", "bearer")
+                            .put("issued_token_type", "urn:ietf:params:oauth:token-type:access_token")
+                            .put("expires_in", tokens.lifetime().toSeconds()))
+                    .with("Cache-Control", "no-store");
+        } catch (Rejection | CompletionException e) {
+            Rejection rejection = Rejection.in(e);
+            if (rejection == null) {
+                throw e;
+            }
+            return error(401, "invalid_client", rejection.reason());
+        }
+    }
+
+    private String principal(Call call, Map<String, String> form, Rules current) {
+        String basic = call.credentials("Basic");
+        if (!basic.isEmpty()) {
+            String[] parts = decode(basic).split(":", 2);
+            return tokens.requireSecret(current, parts[0], parts.length == 2 ? parts[1] : "");
+        }
+        String subject = form.get("subject_token");
+        if (subject == null) {
+            return tokens.requireSecret(
+                    current, form.getOrDefault("client_id", ""), form.getOrDefault("client_secret", ""));
+        }
+        Bearer bearer = tokens.read(subject).join();
+        if (bearer.secretMark() == null) {
+            throw Tokens.refusal("Only the OIDC provider renews its tokens: set oauth2-server-uri");
+        }
+        return tokens.requireValid(current, bearer);
+    }
+
+    private static String decode(String basic) {
+        try {
+            return new String(Base64.getDecoder().decode(basic), UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw Tokens.refusal("The Basic credentials are not Base64");
+        }
+    }
+
+    private static Reply error(int status, String code, String description) {
+        ObjectNode body = object().put("error", code).put("error_description", description);
+        return new Reply(status, Map.of(), body.toString().getBytes(UTF_8), false);
+    }
+
+    private static ObjectNode object() {
+        return JsonUtil.mapper().createObjectNode();
+    }
+}

@@ -1,0 +1,158 @@
+package io.waybill.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.crypto.MACVerifier;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Threads;
+import java.text.ParseException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Issues bearer tokens, and finds out whose a token is. Every node derives the same signing key from the admin secret. */
+final class Tokens {
+    private static final String ISSUER = "waybill";
+    private static final String SECRET_CLAIM = "secret";
+
+    private final Cache<String, Bearer> verified = Caffeine.newBuilder()
+            .maximumWeight(32 << 20)
+            .weigher((String token, Bearer _) -> token.length())
+            .expireAfterWrite(Duration.ofMinutes(5))
+            .build();
+    private final HashFunction keyed;
+    private final HashCode adminSecret;
+    private final Duration lifetime;
+    private final LongSupplier nowMillis;
+    private final @Nullable Oidc oidc;
+
+    /**
+     * What a token with a good signature says.
+     *
+     * @param secretMark ties one of our tokens to the secret that bought it; null in a provider's token
+     */
+    record Bearer(
+            String principal,
+            long notBeforeMillis,
+            long expiresAtMillis,
+            @Nullable String secretMark) {}
+
+    Tokens(String adminSecret, Duration lifetime, LongSupplier nowMillis, @Nullable Oidc oidc) {
+        this.keyed = Hashing.hmacSha256(adminSecret.getBytes(UTF_8));
+        this.adminSecret = hash(adminSecret);
+        this.lifetime = lifetime;
+        this.nowMillis = nowMillis;
+        this.oidc = oidc;
+    }
+
+    /** Secrets are long and random, so a fast hash is enough. */
+    static HashCode hash(String secret) {
+        return Hashing.sha256().hashString(secret, UTF_8);
+    }
+
+    Duration lifetime() {
+        return lifetime;
+    }
+
+    /** What nodes show each other. */
+    String peerToken() {
+        return derive("peers").toString();
+    }
+
+    private HashCode derive(String purpose) {
+        return keyed.hashString(purpose, UTF_8);
+    }
+
+    String requireSecret(Rules rules, String principal, String secret) {
+        if (!hash(secret).equals(secretOf(rules, principal))) {
+            throw refusal("The client's id or secret is wrong");
+        }
+        return principal;
+    }
+
+    String issue(Rules rules, String principal) {
+        JWTClaimsSet claims = new JWTClaimsSet.Builder()
+                .issuer(ISSUER)
+                .subject(principal)
+                .expirationTime(
+                        Date.from(Instant.ofEpochMilli(nowMillis.getAsLong()).plus(lifetime)))
+                .claim(SECRET_CLAIM, secretMark(rules, principal))
+                .build();
+        try {
+            SignedJWT token = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
+            token.sign(new MACSigner(derive("tokens").asBytes()));
+            return token.serialize();
+        } catch (JOSEException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** Checks the signature, once for each token. */
+    CompletableFuture<Bearer> read(String token) {
+        Bearer known = verified.getIfPresent(token);
+        return known != null
+                ? CompletableFuture.completedFuture(known)
+                : supplyAsync(() -> verify(token), Threads.VIRTUAL).thenApply(bearer -> {
+                    verified.put(token, bearer);
+                    return bearer;
+                });
+    }
+
+    /** Returns the principal, if the token holds now. */
+    String requireValid(Rules rules, Bearer bearer) {
+        long now = nowMillis.getAsLong();
+        if (now >= bearer.expiresAtMillis() || now < bearer.notBeforeMillis()) {
+            throw refusal(now < bearer.notBeforeMillis() ? "The token is not valid yet" : "The token has expired");
+        }
+        if (bearer.secretMark() != null && !bearer.secretMark().equals(secretMark(rules, bearer.principal()))) {
+            throw refusal("The token's principal was removed, or has a new secret");
+        }
+        return bearer.principal();
+    }
+
+    private Bearer verify(String text) {
+        try {
+            SignedJWT token = SignedJWT.parse(text);
+            JWTClaimsSet claims = token.getJWTClaimsSet();
+            if (oidc != null && !ISSUER.equals(claims.getIssuer())) {
+                return oidc.verify(token);
+            }
+            if (token.verify(new MACVerifier(derive("tokens").asBytes()))) {
+                long expiry = claims.getExpirationTime().toInstant().toEpochMilli();
+                return new Bearer(claims.getSubject(), 0, expiry, claims.getStringClaim(SECRET_CLAIM));
+            }
+            throw refusal("The token's signature is wrong");
+        } catch (ParseException | JOSEException e) {
+            throw refusal("The token is not a JWT from this catalog or its OIDC provider");
+        }
+    }
+
+    private String secretMark(Rules rules, String principal) {
+        HashCode secret = secretOf(rules, principal);
+        return secret == null ? "" : Long.toHexString(secret.asLong());
+    }
+
+    private @Nullable HashCode secretOf(Rules rules, String principal) {
+        return principal.equals(Rules.ADMIN) ? adminSecret : rules.secrets().get(principal);
+    }
+
+    static Rejection refusal(String reason) {
+        return new Rejection(Problem.NOT_AUTHORIZED, reason);
+    }
+}
