@@ -9,8 +9,8 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestBuilder;
 import io.waybill.tables.manifest.Manifests;
-import io.waybill.tables.manifest.NewManifest;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
@@ -164,11 +164,10 @@ public final class Append implements Change {
         Map<Integer, List<DataFile>> bySpec = files.stream().collect(Collectors.groupingBy(DataFile::specId));
         List<Manifest> created = new ArrayList<>();
         bySpec.forEach((specId, some) -> {
-            NewManifest manifest = Refusal.ifInvalid(() -> {
-                some.forEach(file -> counts.addedFile(table.metadata().spec(specId), file));
-                return manifests.build(table, specId, snapshotId, writer -> some.forEach(writer::add));
-            });
-            created.add(manifest.upload(requestUploads));
+            ManifestBuilder builder = manifests.builder(table, specId, snapshotId);
+            some.forEach(builder::add);
+            some.forEach(file -> counts.addedFile(table.metadata().spec(specId), file));
+            created.add(Refusal.ifInvalid(builder::build).upload(requestUploads));
         });
         List<String> paths = files.stream().map(DataFile::location).toList();
         manifests.warehouse().requireDataFiles(paths);

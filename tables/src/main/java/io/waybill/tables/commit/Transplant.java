@@ -3,7 +3,9 @@ package io.waybill.tables.commit;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.LiveFile;
 import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestBuilder;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import java.util.ArrayList;
@@ -12,11 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestContent;
-import org.apache.iceberg.ManifestWriter;
 
 /** Carries what a snapshot changed over to another parent. Whether that is right is for {@link RebaseRules} to say. */
 final class Transplant {
@@ -92,20 +91,14 @@ final class Transplant {
     }
 
     private Manifest onlyAdded(Manifest source) {
-        List<Manifests.LiveFile> files = manifests.liveFiles(table, source.withFirstRowId(null));
-        Consumer<ManifestWriter<DataFile>> entries = writer -> files.stream()
-                .filter(live -> live.entry().wasAddedBy(snapshotId))
-                .forEach(live -> {
-                    Long sequence = live.entry().dataSequenceNumber();
-                    if (sequence != null && sequence < sentSequence) {
-                        writer.add(live.file(), sequence);
-                    } else {
-                        writer.add(live.file());
-                    }
-                });
-        return manifests
-                .build(table, source.partitionSpecId(), snapshotId, entries)
-                .upload(uploads);
+        ManifestBuilder builder = manifests.builder(table, source.partitionSpecId(), snapshotId);
+        for (LiveFile live : manifests.liveFiles(table, source.withFirstRowId(null))) {
+            if (live.entry().wasAddedBy(snapshotId)) {
+                Long sequence = live.entry().dataSequenceNumber();
+                builder.add(live, sequence != null && sequence < sentSequence ? sequence : null);
+            }
+        }
+        return builder.build().upload(uploads);
     }
 
     private void removeFiles() {
@@ -121,7 +114,7 @@ final class Transplant {
                 .filter(Manifest::isData)
                 .filter(it -> replaced.contains(it.path()) || (!known.contains(it.path()) && it.hasExistingFiles()))
                 .toList();
-        List<List<Manifests.LiveFile>> contents =
+        List<List<LiveFile>> contents =
                 manifests.warehouse().parallel().map(suspects, suspect -> manifests.liveFiles(table, suspect));
         Set<String> missing = new TreeSet<>(wanted);
         contents.forEach(
@@ -138,20 +131,16 @@ final class Transplant {
         }
     }
 
-    private Manifest without(Manifest source, List<Manifests.LiveFile> files, Set<String> gone) {
-        Consumer<ManifestWriter<DataFile>> entries = writer -> files.forEach(live -> {
+    private Manifest without(Manifest source, List<LiveFile> files, Set<String> gone) {
+        ManifestBuilder builder = manifests.builder(table, source.partitionSpecId(), snapshotId);
+        for (LiveFile live : files) {
             if (gone.contains(live.entry().identity())) {
-                writer.delete(
-                        live.file(),
-                        live.file().dataSequenceNumber(),
-                        live.file().fileSequenceNumber());
+                builder.delete(live);
             } else {
-                live.keepIn(writer);
+                builder.keep(live);
             }
-        });
-        return manifests
-                .build(table, source.partitionSpecId(), snapshotId, entries)
-                .upload(uploads);
+        }
+        return builder.build().upload(uploads);
     }
 
     private boolean isTied(Delta.Created own) {

@@ -43,6 +43,9 @@ import org.apache.avro.io.EncoderFactory;
  */
 final class AvroFile {
     private static final int MAX_CACHED_SCHEMA_BYTES = 4 << 20;
+    /** Below this the header outweighs the records, and setting up a deflater costs more than it saves. */
+    private static final int MIN_DEFLATED_BYTES = 6144;
+
     private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
     private static final LoadingCache<ByteBuffer, Schema> SCHEMAS = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -120,14 +123,22 @@ final class AvroFile {
 
     static <T> byte[] write(byte[] schema, Map<String, String> metadata, List<T> records, RecordWriter<T> writer) {
         try {
-            ByteArrayOutputStream file = new ByteArrayOutputStream(8192);
+            ByteArrayOutputStream block = new ByteArrayOutputStream(2048);
+            Encoder blockOut = EncoderFactory.get().binaryEncoder(block, null);
+            for (T record : records) {
+                writer.write(record, blockOut);
+            }
+            blockOut.flush();
+            boolean deflated = block.size() >= MIN_DEFLATED_BYTES;
+
+            ByteArrayOutputStream file = new ByteArrayOutputStream(16384);
             BinaryEncoder out = EncoderFactory.get().directBinaryEncoder(file, null);
             out.writeFixed(DataFileConstants.MAGIC);
             out.writeLong(metadata.size() + 2L);
             out.writeString(DataFileConstants.SCHEMA);
             out.writeBytes(schema);
             out.writeString(DataFileConstants.CODEC);
-            out.writeString(DataFileConstants.DEFLATE_CODEC);
+            out.writeString(deflated ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC);
             for (Map.Entry<String, String> entry : metadata.entrySet()) {
                 out.writeString(entry.getKey());
                 out.writeString(entry.getValue());
@@ -136,7 +147,7 @@ final class AvroFile {
             out.writeFixed(SYNC);
             if (!records.isEmpty()) {
                 out.writeLong(records.size());
-                out.writeBytes(deflate(records, writer));
+                out.writeBytes(deflated ? deflate(block) : block.toByteArray());
                 out.writeFixed(SYNC);
             }
             return file.toByteArray();
@@ -176,17 +187,13 @@ final class AvroFile {
         }
     }
 
-    private static <T> byte[] deflate(List<T> records, RecordWriter<T> writer) throws IOException {
-        ByteArrayOutputStream block = new ByteArrayOutputStream(2048);
+    private static byte[] deflate(ByteArrayOutputStream block) throws IOException {
+        ByteArrayOutputStream deflated = new ByteArrayOutputStream(block.size() / 2);
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
-                OutputStream stream = new DeflaterOutputStream(block, deflater, 2048)) {
-            Encoder out = EncoderFactory.get().binaryEncoder(stream, null);
-            for (T record : records) {
-                writer.write(record, out);
-            }
-            out.flush();
+                OutputStream out = new DeflaterOutputStream(deflated, deflater, 8192)) {
+            block.writeTo(out);
         }
-        return block.toByteArray();
+        return deflated.toByteArray();
     }
 
     /** For the codecs that few writers choose. */

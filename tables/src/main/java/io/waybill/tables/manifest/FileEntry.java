@@ -2,6 +2,7 @@ package io.waybill.tables.manifest;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.waybill.tables.Refusal;
 import java.io.IOException;
 import java.util.List;
 import org.apache.avro.Schema;
@@ -10,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** As much of a manifest's entry as a commit's checks need, with what is written down kept apart from what is inherited. */
 public final class FileEntry {
-    private static final int ADDED = 1;
-    private static final int DELETED = 2;
+    static final int EXISTING = 0;
+    static final int ADDED = 1;
+    static final int DELETED = 2;
 
     private int status;
     private long snapshotId;
@@ -21,15 +23,26 @@ public final class FileEntry {
     private long contentOffset;
     private boolean hasRowId;
     private final boolean isData;
+    private final boolean fixedHasLength;
 
-    private FileEntry(Manifest manifest) {
+    private FileEntry(Manifest manifest, boolean fixedHasLength) {
+        this.fixedHasLength = fixedHasLength;
         this.snapshotId = manifest.snapshotId();
         this.isData = manifest.isData();
     }
 
+    /** Iceberg's Java library writes a length before a partition value of type fixed, where Avro and other writers have none. */
     public static List<FileEntry> readAll(Manifest manifest, byte[] file) {
+        try {
+            return readAll(manifest, file, true);
+        } catch (Refusal _) {
+            return readAll(manifest, file, false);
+        }
+    }
+
+    private static List<FileEntry> readAll(Manifest manifest, byte[] file, boolean fixedHasLength) {
         return AvroFile.read(manifest.path(), file, (schema, in) -> {
-            FileEntry entry = new FileEntry(manifest);
+            FileEntry entry = new FileEntry(manifest, fixedHasLength);
             AvroFile.readFields(schema, in, (name, type) -> entry.readField(name, type, in));
             checkArgument(!entry.path.isEmpty(), "an entry has no file_path");
             return entry;
@@ -70,6 +83,11 @@ public final class FileEntry {
         return dataSequenceNumber;
     }
 
+    @Nullable
+    Long fileSequenceNumber() {
+        return fileSequenceNumber;
+    }
+
     /** Whether the entry spells out its own snapshot's sequence number, which ties its manifest to one attempt. */
     public boolean isTiedTo(long sequenceNumber) {
         return fileSequenceNumber != null || (dataSequenceNumber != null && dataSequenceNumber >= sequenceNumber);
@@ -86,6 +104,15 @@ public final class FileEntry {
             case "sequence_number", "data_sequence_number" -> dataSequenceNumber = in.readLong();
             case "file_sequence_number" -> fileSequenceNumber = in.readLong();
             case "data_file" -> AvroFile.readFields(type, in, (inner, innerType) -> readField(inner, innerType, in));
+            case "partition" ->
+                AvroFile.readFields(type, in, (_, valueType) -> {
+                    if (fixedHasLength
+                            && valueType.getType() == Schema.Type.FIXED
+                            && valueType.getLogicalType() == null) {
+                        checkArgument(in.readLong() == valueType.getFixedSize());
+                    }
+                    return false;
+                });
             case "file_path" -> path = in.readString();
             case "content_offset" -> contentOffset = in.readLong();
             case "first_row_id" -> hasRowId = in.readLong() >= 0;

@@ -35,17 +35,11 @@ public record Manifest(
     /** As part of a snapshot. Files that inherited the old sequence number get the new one. */
     public Manifest addedBy(long snapshot, long sequence) {
         boolean inherited = minSequenceNumber == UNASSIGNED || minSequenceNumber == sequenceNumber;
-        return with(this, snapshot, sequence, inherited ? sequence : minSequenceNumber, firstRowId);
+        return with(snapshot, sequence, inherited ? sequence : minSequenceNumber, firstRowId);
     }
 
     public Manifest withFirstRowId(@Nullable Long rowId) {
-        return with(this, snapshotId, sequenceNumber, minSequenceNumber, rowId);
-    }
-
-    /** What Iceberg's manifest writer has just written. */
-    public static Manifest of(ManifestFile file) {
-        long snapshot = requireNonNullElse(file.snapshotId(), UNASSIGNED);
-        return with(file, snapshot, file.sequenceNumber(), file.minSequenceNumber(), file.firstRowId());
+        return with(snapshotId, sequenceNumber, minSequenceNumber, rowId);
     }
 
     /** A data manifest of which only the file is known. */
@@ -106,24 +100,23 @@ public record Manifest(
         return this;
     }
 
-    private static Manifest with(
-            ManifestFile file, long snapshot, long sequence, long minSequence, @Nullable Long rowId) {
+    private Manifest with(long snapshot, long sequence, long minSequence, @Nullable Long rowId) {
         return new Manifest(
-                file.path(),
-                file.length(),
-                file.partitionSpecId(),
-                file.content(),
+                path,
+                length,
+                partitionSpecId,
+                content,
                 sequence,
                 minSequence,
                 snapshot,
-                file.addedFilesCount(),
-                file.existingFilesCount(),
-                file.deletedFilesCount(),
-                file.addedRowsCount(),
-                file.existingRowsCount(),
-                file.deletedRowsCount(),
-                file.partitions(),
-                file.keyMetadata(),
+                addedFilesCount,
+                existingFilesCount,
+                deletedFilesCount,
+                addedRowsCount,
+                existingRowsCount,
+                deletedRowsCount,
+                partitions,
+                keyMetadata,
                 rowId);
     }
 }

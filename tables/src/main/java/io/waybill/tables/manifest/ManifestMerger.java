@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
 import org.slf4j.Logger;
@@ -61,7 +60,7 @@ public final class ManifestMerger {
         return list;
     }
 
-    /** The smallest manifests of one spec, and then each that is no more than twice their sum: a file is copied log n times. */
+    /** The smallest manifests of the current spec, and then each that is no more than twice their sum: a file is copied log n times. */
     private static List<Manifest> choose(Definition table, List<Manifest> list) {
         long minCount = table.longProperty(TableProperties.MANIFEST_MIN_MERGE_COUNT, DEFAULT_MIN_COUNT);
         if (list.size() < minCount
@@ -73,15 +72,13 @@ public final class ManifestMerger {
         List<Manifest> small = list.stream()
                 .filter(manifest -> manifest.isData() && manifest.length() < targetBytes / 2)
                 .filter(manifest -> table.formatVersion() < 3 || manifest.firstRowId() != null)
-                .collect(Collectors.groupingBy(Manifest::partitionSpecId))
-                .values()
-                .stream()
-                .filter(group -> group.size() >= minCount)
-                .findFirst()
-                .orElse(List.of())
-                .stream()
+                .filter(manifest ->
+                        manifest.partitionSpecId() == table.metadata().defaultSpecId())
                 .sorted(Comparator.comparingLong(Manifest::liveFiles))
                 .toList();
+        if (small.size() < minCount) {
+            return List.of();
+        }
         int count = 0;
         long files = 0;
         long bytes = 0;
@@ -98,14 +95,14 @@ public final class ManifestMerger {
 
     private void merge(long tableId, Definition table, List<Manifest> sources) {
         try {
-            List<List<Manifests.LiveFile>> files =
-                    manifests.warehouse().parallel().map(sources, source -> manifests.liveFiles(table, source));
             Manifest first = sources.getFirst();
-            NewManifest merged = manifests.build(
-                    table,
-                    first.partitionSpecId(),
-                    Manifest.UNASSIGNED,
-                    writer -> files.forEach(some -> some.forEach(file -> file.keepIn(writer))));
+            ManifestBuilder builder = manifests.builder(table, first.partitionSpecId(), Manifest.UNASSIGNED);
+            manifests
+                    .warehouse()
+                    .parallel()
+                    .map(sources, source -> manifests.liveFiles(table, source))
+                    .forEach(files -> files.forEach(builder::keep));
+            NewManifest merged = builder.build();
             // Every entry now spells out its row id, so the manifest needs no new range.
             Manifest manifest = merged.manifest().withFirstRowId(first.firstRowId());
             ready.put(tableId, new Merge(table, List.copyOf(sources), new NewManifest(manifest, merged.bytes())));

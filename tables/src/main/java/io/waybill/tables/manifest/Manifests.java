@@ -11,10 +11,8 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HexFormat;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.apache.iceberg.ContentFile;
@@ -22,18 +20,14 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
-import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.inmemory.InMemoryOutputFile;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and builds a node's manifests, and keeps the manifest lists that the next commits will build on. */
 public final class Manifests {
     private static final int BYTES_PER_LISTED_MANIFEST = 400;
-    private static final Map<String, String> QUICK_COMPRESSION = Map.of(TableProperties.AVRO_COMPRESSION_LEVEL, "1");
 
     private final Warehouse warehouse;
     private final RandomGenerator random;
@@ -45,13 +39,6 @@ public final class Manifests {
     private record ListKey(String location, long sequenceNumber) {
         ListKey(SnapshotInfo snapshot) {
             this(snapshot.manifestList(), snapshot.sequenceNumber());
-        }
-    }
-
-    /** A live file in full, beside its entry. */
-    public record LiveFile(FileEntry entry, DataFile file) {
-        public void keepIn(ManifestWriter<DataFile> writer) {
-            writer.existing(file, entry.snapshotId(), file.dataSequenceNumber(), file.fileSequenceNumber());
         }
     }
 
@@ -103,16 +90,9 @@ public final class Manifests {
 
     /** The live files of a data manifest. */
     public List<LiveFile> liveFiles(Definition table, Manifest manifest) {
-        byte[] bytes = warehouse.read(manifest.path());
-        Iterator<FileEntry> entries = FileEntry.readAll(manifest, bytes).stream()
-                .filter(FileEntry::isLive)
-                .iterator();
-        return readAll(
-                        bytes,
-                        io -> ManifestFiles.read(manifest, io, table.metadata().specsById()))
-                .stream()
-                .map(file -> new LiveFile(entries.next(), file))
-                .toList();
+        PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());
+        return LiveFile.readAll(
+                manifest, warehouse.read(manifest.path()), ManifestFormat.of(table.formatVersion(), spec));
     }
 
     /** The files in a manifest that a writer prepared for an append. */
@@ -142,19 +122,9 @@ public final class Manifests {
                         manifest, io, table.metadata().specsById()));
     }
 
-    /** Builds a data manifest under a new name. */
-    public NewManifest build(
-            Definition table, int specId, long snapshotId, Consumer<ManifestWriter<DataFile>> entries) {
-        InMemoryOutputFile file = new InMemoryOutputFile(newLocation(table, "m"));
-        PartitionSpec spec = table.metadata().spec(specId);
-        ManifestWriter<DataFile> writer =
-                ManifestFiles.write(table.formatVersion(), spec, file, snapshotId, QUICK_COMPRESSION);
-        try (writer) {
-            entries.accept(writer);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return new NewManifest(Manifest.of(writer.toManifestFile()), file.toByteArray());
+    /** Starts a data manifest under a new name. */
+    public ManifestBuilder builder(Definition table, int specId, long snapshotId) {
+        return new ManifestBuilder(newLocation(table, "m"), table, specId, snapshotId);
     }
 
     /** A name that no other attempt or node will choose, and that shows the catalog wrote the file. */

@@ -1,0 +1,144 @@
+package io.waybill.tables.manifest;
+
+import io.waybill.tables.state.Definition;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.GenericPartitionFieldSummary;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.types.Comparators;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.NaNUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a data manifest in memory. */
+public final class ManifestBuilder {
+    private static final int PARTITION = ManifestFormat.positionOf(DataFile.PARTITION_NAME);
+
+    private final String location;
+    private final Definition table;
+    private final PartitionSpec spec;
+    private final long snapshotId;
+    private final List<Row> rows = new ArrayList<>();
+
+    record Row(
+            int status,
+            long snapshotId,
+            @Nullable Long dataSequenceNumber,
+            @Nullable Long fileSequenceNumber,
+            StructLike file) {}
+
+    ManifestBuilder(String location, Definition table, int specId, long snapshotId) {
+        this.location = location;
+        this.table = table;
+        this.spec = table.metadata().spec(specId);
+        this.snapshotId = snapshotId;
+    }
+
+    /** A file that Iceberg's library made. It takes its snapshot's sequence number. */
+    public void add(DataFile file) {
+        rows.add(new Row(FileEntry.ADDED, snapshotId, null, null, (StructLike) file));
+    }
+
+    /** @param dataSequenceNumber null to take its snapshot's */
+    public void add(LiveFile live, @Nullable Long dataSequenceNumber) {
+        rows.add(new Row(FileEntry.ADDED, snapshotId, dataSequenceNumber, null, live.file()));
+    }
+
+    public void keep(LiveFile live) {
+        rows.add(new Row(
+                FileEntry.EXISTING,
+                live.entry().snapshotId(),
+                live.dataSequenceNumber(),
+                live.fileSequenceNumber(),
+                live.file()));
+    }
+
+    public void delete(LiveFile live) {
+        rows.add(new Row(
+                FileEntry.DELETED, snapshotId, live.dataSequenceNumber(), live.fileSequenceNumber(), live.file()));
+    }
+
+    public NewManifest build() {
+        Map<String, String> header = new LinkedHashMap<>();
+        header.put("format-version", String.valueOf(table.formatVersion()));
+        header.put("content", "data");
+        header.put("schema", SchemaParser.toJson(spec.schema()));
+        header.put(
+                "partition-spec",
+                JsonUtil.parse(
+                        PartitionSpecParser.toJson(spec),
+                        json -> json.get("fields").toString()));
+        header.put("partition-spec-id", String.valueOf(spec.specId()));
+        ManifestFormat format = ManifestFormat.of(table.formatVersion(), spec);
+        byte[] bytes = AvroFile.write(format.schemaText(), header, rows, format::write);
+
+        int[] files = new int[FileEntry.DELETED + 1];
+        long[] records = new long[FileEntry.DELETED + 1];
+        for (Row row : rows) {
+            files[row.status]++;
+            records[row.status] += LiveFile.recordCount(row.file);
+        }
+        Manifest manifest = new Manifest(
+                location,
+                bytes.length,
+                spec.specId(),
+                ManifestContent.DATA,
+                Manifest.UNASSIGNED,
+                minSequenceNumber(),
+                snapshotId,
+                files[FileEntry.ADDED],
+                files[FileEntry.EXISTING],
+                files[FileEntry.DELETED],
+                records[FileEntry.ADDED],
+                records[FileEntry.EXISTING],
+                records[FileEntry.DELETED],
+                IntStream.range(0, spec.fields().size())
+                        .mapToObj(this::summarize)
+                        .toList(),
+                null,
+                null);
+        return new NewManifest(manifest, bytes);
+    }
+
+    private long minSequenceNumber() {
+        return rows.stream()
+                .filter(row -> row.status != FileEntry.DELETED)
+                .map(Row::dataSequenceNumber)
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(Manifest.UNASSIGNED);
+    }
+
+    /** The range of one partition field, by which readers skip the manifest. */
+    private PartitionFieldSummary summarize(int field) {
+        Type type = spec.partitionType().fields().get(field).type();
+        Class<?> javaClass = type.typeId().javaClass();
+        List<@Nullable Object> values = new ArrayList<>(rows.size());
+        rows.forEach(row -> values.add(row.file.get(PARTITION, StructLike.class).get(field, javaClass)));
+        boolean containsNull = values.removeIf(Objects::isNull);
+        boolean containsNaN = values.removeIf(NaNUtil::isNaN);
+        if (values.isEmpty()) {
+            return new GenericPartitionFieldSummary(containsNull, containsNaN, null, null);
+        }
+        Comparator<Object> order = Comparators.forType(type.asPrimitiveType());
+        return new GenericPartitionFieldSummary(
+                containsNull,
+                containsNaN,
+                Conversions.toByteBuffer(type, Collections.min(values, order)),
+                Conversions.toByteBuffer(type, Collections.max(values, order)));
+    }
+}

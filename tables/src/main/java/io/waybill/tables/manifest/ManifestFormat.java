@@ -1,0 +1,134 @@
+package io.waybill.tables.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Lists;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.Decoder;
+import org.apache.avro.io.Encoder;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.avro.AvroSchemaUtil;
+import org.apache.iceberg.avro.InternalReader;
+import org.apache.iceberg.avro.InternalWriter;
+import org.apache.iceberg.data.GenericRecord;
+import org.apache.iceberg.inmemory.InMemoryOutputFile;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.types.Types.StructType;
+
+/**
+ * Iceberg's schema and codecs for the entries of data manifests, made once for each format version and partition type.
+ * Iceberg's own reader and writer make them again for every file, which was half of an append's work.
+ */
+final class ManifestFormat {
+    private static final int MAX_FORMATS = 2000;
+    private static final int MAX_WRITERS_OF_A_FORMAT = 16;
+    private static final String DATA_FILE = "data_file";
+
+    /** For the one field that format version 1 requires and no file has any more. */
+    private static final Long V1_BLOCK_SIZE = 64L << 20;
+
+    private static final Cache<Key, ManifestFormat> FORMATS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(MAX_FORMATS)
+            .build();
+
+    /** A file's fields, in the order in which Iceberg's own data files give them. */
+    private static final List<String> FILE_FIELDS =
+            Lists.transform(DataFile.getType(StructType.of()).fields(), NestedField::name);
+
+    private final int formatVersion;
+    private final byte[] schemaText;
+    private final DatumWriter<StructLike> writer;
+    private final GenericRecord entryTemplate;
+    private final GenericRecord fileTemplate;
+    private final int[] sources;
+    private final LoadingCache<Schema, DatumReader<GenericRecord>> readers;
+
+    private record Key(int formatVersion, StructType partitionType) {}
+
+    private ManifestFormat(int formatVersion, PartitionSpec spec) {
+        this.formatVersion = formatVersion;
+        this.schemaText = requireNonNull(
+                        emptyManifestsHeader(formatVersion, spec).get(DataFileConstants.SCHEMA))
+                .getBytes(UTF_8);
+        Schema schema = new Schema.Parser().parse(new String(schemaText, UTF_8));
+        StructType entryType = AvroSchemaUtil.convert(schema).asStructType();
+        this.writer = InternalWriter.create(schema);
+        this.entryTemplate = GenericRecord.create(entryType);
+        this.fileTemplate = GenericRecord.create(entryType.fieldType(DATA_FILE).asStructType());
+        this.sources = fileTemplate.struct().fields().stream()
+                .mapToInt(field -> FILE_FIELDS.indexOf(field.name()))
+                .toArray();
+        var readType = new org.apache.iceberg.Schema(NestedField.required(
+                entryType.field(DATA_FILE).fieldId(), DATA_FILE, DataFile.getType(spec.partitionType())));
+        // By identity: AvroFile parses each distinct schema once.
+        this.readers = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .weakKeys()
+                .maximumSize(MAX_WRITERS_OF_A_FORMAT)
+                .build(written -> {
+                    DatumReader<GenericRecord> reader = InternalReader.create(readType);
+                    reader.setSchema(written);
+                    return reader;
+                });
+    }
+
+    static ManifestFormat of(int formatVersion, PartitionSpec spec) {
+        return FORMATS.get(new Key(formatVersion, spec.partitionType()), _ -> new ManifestFormat(formatVersion, spec));
+    }
+
+    static int positionOf(String fileField) {
+        return FILE_FIELDS.indexOf(fileField);
+    }
+
+    byte[] schemaText() {
+        return schemaText;
+    }
+
+    /** The file in an entry that any writer wrote. */
+    StructLike readFile(Schema written, Decoder in) throws IOException {
+        return readers.get(written).read(null, in).get(0, StructLike.class);
+    }
+
+    void write(ManifestBuilder.Row row, Encoder out) throws IOException {
+        GenericRecord file = fileTemplate.copy();
+        for (int i = 0; i < sources.length; i++) {
+            file.set(i, sources[i] < 0 ? V1_BLOCK_SIZE : row.file().get(sources[i], Object.class));
+        }
+        GenericRecord entry = entryTemplate.copy();
+        entry.setField("status", row.status());
+        entry.setField("snapshot_id", row.snapshotId());
+        entry.setField(DATA_FILE, file);
+        if (formatVersion >= 2) {
+            file.setField("content", FileContent.DATA.id());
+            entry.setField("sequence_number", row.dataSequenceNumber());
+            entry.setField("file_sequence_number", row.fileSequenceNumber());
+        }
+        writer.write(entry, out);
+    }
+
+    private static Map<String, String> emptyManifestsHeader(int formatVersion, PartitionSpec spec) {
+        InMemoryOutputFile empty = new InMemoryOutputFile("empty.avro");
+        try {
+            ManifestFiles.write(formatVersion, spec, empty, 0L).close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return AvroFile.metadata(empty.location(), empty.toByteArray());
+    }
+}
