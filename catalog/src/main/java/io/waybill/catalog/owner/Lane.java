@@ -26,6 +26,7 @@ final class Lane {
     private final Consumer<Lane> onResize;
     private final List<Link> undecided = new ArrayList<>();
     private @Nullable TableState committed;
+    private long generation;
     private volatile long weight = 1024;
 
     /** A step's part in this lane. A refusal leaves the table as it was, and has no edits. */
@@ -35,7 +36,8 @@ final class Lane {
     record Tip(
             @Nullable TableState table,
             Overlay rows,
-            @Nullable Step after) {}
+            @Nullable Step after,
+            long generation) {}
 
     Lane(long tableId, Ledger ledger, Consumer<Lane> onResize) {
         this.tableId = tableId;
@@ -72,8 +74,8 @@ final class Lane {
                 ledger.rows(),
                 undecided.stream().map(Link::edits).filter(Objects::nonNull).toList());
         return undecided.isEmpty()
-                ? new Tip(committed(), rows, null)
-                : new Tip(undecided.getLast().table, rows, undecided.getLast().step);
+                ? new Tip(committed(), rows, null, generation)
+                : new Tip(undecided.getLast().table, rows, undecided.getLast().step, generation);
     }
 
     /** Waits while the queue is full. */
@@ -96,8 +98,14 @@ final class Lane {
                 .orElse(null);
     }
 
-    synchronized void enqueue(Link link) {
-        undecided.add(link);
+    /**
+     * The queue must stay one unbroken chain, or the next step would see a version without the rows that belong to it. So
+     * if steps were abandoned while this one was built, it goes on alone.
+     */
+    synchronized void enqueue(Link link, Tip builtOn) {
+        if (builtOn.generation == generation) {
+            undecided.add(link);
+        }
     }
 
     /** The link's version is committed, and so is every version before it. */
@@ -109,8 +117,11 @@ final class Lane {
     /** The link did not land, and whatever was built on its version cannot. */
     synchronized void abandon(Link link) {
         int index = indexOf(link);
-        if (index >= 0) {
+        if (index >= 0 && link.edits == null) {
+            undecided.remove(index);
+        } else if (index >= 0) {
             undecided.subList(index, undecided.size()).clear();
+            generation++;
         }
     }
 

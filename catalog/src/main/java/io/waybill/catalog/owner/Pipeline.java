@@ -70,8 +70,8 @@ public final class Pipeline {
             List<Target> targets = commit.changes().stream()
                     .map(change -> new Target(change, transaction, lanes, platform.random()))
                     .toList();
-            warehouse.parallel().forEach(targets, this::prepare);
-            try (Turns.Pass pass = turns.pass(names, commit.client())) {
+            boolean doomed = warehouse.parallel().map(targets, this::prepare).contains(false);
+            try (Turns.Pass pass = turns.pass(names, commit.client(), doomed)) {
                 Step step = newStep(transaction);
                 attempts.add(step);
                 Decision intended = locked(targets, tips -> build(commit, targets, tips, step, transaction, pass));
@@ -121,15 +121,18 @@ public final class Pipeline {
         return draft(lanes.of(tableId), lanes.of(tableId).tip(), 0);
     }
 
-    private void prepare(Target target) {
+    /** Returns whether the change looks as if it will land. */
+    private boolean prepare(Target target) {
         Lane lane = target.lane();
         Draft preview = lane == null ? null : draft(lane, lane.tip(), 0);
         try {
             if (preview != null && preview.isNew() == target.creates()) {
                 target.change().prepare(preview);
             }
+            return preview != null;
         } catch (Refusal _) {
             // It comes up again under the lock, where it can be recorded against the right version.
+            return false;
         }
     }
 

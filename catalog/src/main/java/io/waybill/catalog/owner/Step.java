@@ -50,7 +50,7 @@ final class Step {
                 ? new Lane.Link(this, base, null)
                 : new Lane.Link(this, made, tip.rows().edits());
         links.put(lane, link);
-        lane.enqueue(link);
+        lane.enqueue(link, tip);
     }
 
     /**

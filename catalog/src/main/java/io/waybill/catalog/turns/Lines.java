@@ -2,14 +2,17 @@ package io.waybill.catalog.turns;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.waybill.catalog.Platform;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -19,14 +22,30 @@ import org.jspecify.annotations.Nullable;
  * turn starts when they are done. A table has a line only while something is happening on it.
  */
 final class Lines {
+    /** Shorter than clients' timeouts, so that a turn is not given to a load whose sender has left. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(4);
+
+    /** Turns that lapse may stall a table for a tenth of the time, and for three seconds in a row. */
+    private static final int DEBT_PER_STALL = 10;
+
+    private static final Duration MAX_DEBT = Duration.ofSeconds(30);
+    private static final int MAX_TABLES_IN_DEBT = 10_000;
     private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
 
     private final Platform platform;
     private final Map<TableIdentifier, Line> lines = new HashMap<>();
+    private final Cache<TableIdentifier, Long> inDebtUntil =
+            CacheBuilder.newBuilder().maximumSize(MAX_TABLES_IN_DEBT).build();
     private volatile long typicalTurnNanos = Duration.ofMillis(50).toNanos();
 
+    /**
+     * @param since when the client began to want it; the earliest goes first
+     * @param certain whether the commit is already at hand, where a writer's may never come
+     */
+    record Wish(String client, Duration length, long since, boolean certain) {}
+
     private static final class Line {
-        final Deque<Turn> waiting = new ArrayDeque<>();
+        final Queue<Turn> waiting = new PriorityQueue<>(Comparator.comparingLong(turn -> turn.wish.since));
         final List<CompletableFuture<Void>> heldCommits = new ArrayList<>();
 
         @Nullable
@@ -36,15 +55,13 @@ final class Lines {
     }
 
     private static final class Turn {
-        final String client;
-        final CompletableFuture<Void> granted = new CompletableFuture<>();
-        final Duration length;
+        final Wish wish;
+        final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         CompletableFuture<Void> timer = NOW;
         long startNanos;
 
-        Turn(String client, Duration length) {
-            this.client = client;
-            this.length = length;
+        Turn(Wish wish) {
+            this.wish = wish;
         }
     }
 
@@ -60,7 +77,7 @@ final class Lines {
     /** Completes when a client's commit may go ahead. The caller then owes a {@link #leave}. */
     synchronized CompletableFuture<Void> enter(TableIdentifier table, String client) {
         Line line = lines.computeIfAbsent(table, _ -> new Line());
-        if (line.current == null ? line.waiting.isEmpty() : line.current.client.equals(client)) {
+        if (line.current == null ? line.waiting.isEmpty() : line.current.wish.client.equals(client)) {
             line.runningCommits++;
             return NOW;
         }
@@ -74,74 +91,85 @@ final class Lines {
         advance(table, line);
     }
 
-    /** Completes when the client's turn starts. A client that has the turn gets more time, and one that is waiting keeps its place. */
-    synchronized CompletableFuture<Void> take(TableIdentifier table, String client, Duration length) {
+    /** Completes with true when the turn starts, or with false if it cannot soon. A client that has the turn gets more time. */
+    synchronized CompletableFuture<Boolean> take(TableIdentifier table, Wish wish) {
         Line line = lines.computeIfAbsent(table, _ -> new Line());
-        if (line.current != null && line.current.client.equals(client)) {
-            startTimer(table, line.current, length);
-            return NOW;
+        if (wish.certain && line.current != null && line.current.wish.client.equals(wish.client)) {
+            startTimer(table, line.current, wish.length);
+            return line.current.granted;
         }
-        CompletableFuture<Void> place = placeOf(table, client);
-        if (place != null) {
-            return place;
-        }
-        Turn turn = new Turn(client, length);
+        Turn turn = new Turn(wish);
         line.waiting.add(turn);
+        startTimer(table, turn, MAX_WAIT);
         advance(table, line);
         return turn.granted;
-    }
-
-    /** The start of a turn that the client is already waiting for. */
-    synchronized @Nullable CompletableFuture<Void> placeOf(TableIdentifier table, String client) {
-        Line line = lines.get(table);
-        return line == null
-                ? null
-                : line.waiting.stream()
-                        .filter(turn -> turn.client.equals(client))
-                        .findFirst()
-                        .map(turn -> turn.granted)
-                        .orElse(null);
     }
 
     /** Ends the client's turn, if it has it. */
     synchronized void end(TableIdentifier table, String client) {
         Line line = lines.get(table);
-        if (line != null && line.current != null && line.current.client.equals(client)) {
-            typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
-            finish(table, line.current);
+        if (line != null && line.current != null && line.current.wish.client.equals(client)) {
+            if (!line.current.wish.certain) {
+                typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
+            }
+            line.current.timer.cancel(false);
+            reopen(table, line);
         }
     }
 
-    private synchronized void finish(TableIdentifier table, Turn turn) {
+    private synchronized void timeOut(TableIdentifier table, Turn turn, boolean wasGranted) {
         Line line = lines.get(table);
-        if (line != null && turn.equals(line.current)) {
-            turn.timer.cancel(false);
-            line.current = null;
-            line.runningCommits += line.heldCommits.size();
-            line.heldCommits.forEach(commit -> commit.complete(null));
-            line.heldCommits.clear();
+        if (line != null && wasGranted && turn.equals(line.current)) {
+            long now = platform.nanoTime();
+            inDebtUntil.put(table, now + debt(table) + DEBT_PER_STALL * (now - turn.startNanos));
+            reopen(table, line);
+        } else if (line != null && line.waiting.remove(turn)) {
+            turn.granted.complete(false);
             advance(table, line);
         }
     }
 
+    private void reopen(TableIdentifier table, Line line) {
+        line.current = null;
+        releaseCommits(line);
+        advance(table, line);
+    }
+
     private void advance(TableIdentifier table, Line line) {
-        if (line.current != null || line.runningCommits > 0) {
-            return;
+        while (line.current == null && line.runningCommits == 0 && !line.waiting.isEmpty()) {
+            Turn next = line.waiting.remove();
+            boolean granted = next.wish.certain || debt(table) < MAX_DEBT.toNanos();
+            next.granted.complete(granted);
+            next.timer.cancel(false);
+            if (granted) {
+                line.current = next;
+                next.startNanos = platform.nanoTime();
+                startTimer(table, next, next.wish.length);
+            }
         }
-        Turn next = line.waiting.poll();
-        if (next == null) {
-            lines.remove(table);
-            return;
+        if (line.current == null && line.waiting.isEmpty()) {
+            releaseCommits(line);
+            if (line.runningCommits == 0) {
+                lines.remove(table);
+            }
         }
-        line.current = next;
-        next.startNanos = platform.nanoTime();
-        startTimer(table, next, next.length);
-        next.granted.complete(null);
+    }
+
+    private static void releaseCommits(Line line) {
+        line.runningCommits += line.heldCommits.size();
+        line.heldCommits.forEach(commit -> commit.complete(null));
+        line.heldCommits.clear();
+    }
+
+    private long debt(TableIdentifier table) {
+        Long until = inDebtUntil.getIfPresent(table);
+        return until == null ? 0 : Math.max(0, until - platform.nanoTime());
     }
 
     private void startTimer(TableIdentifier table, Turn turn, Duration length) {
+        boolean wasGranted = turn.granted.isDone();
         turn.timer.cancel(false);
         turn.timer = platform.after(length);
-        var _ = turn.timer.thenRun(() -> finish(table, turn));
+        var _ = turn.timer.thenRun(() -> timeOut(table, turn, wasGranted));
     }
 }

@@ -19,7 +19,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -30,13 +29,17 @@ import org.jspecify.annotations.Nullable;
  * turns too, at their owners and in a fixed order, which keeps those owners' own commits out of its way.
  */
 public final class Turns {
-    private static final Duration SHORTEST = Duration.ofMillis(100);
+    private static final Duration SHORTEST = Duration.ofMillis(150);
     private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
     private static final Duration LONGEST = Duration.ofSeconds(5);
-    private static final Duration TRANSACTION = Duration.ofMillis(750);
-    private static final Duration MAX_WAIT = Duration.ofSeconds(20);
+    private static final int MAX_TURNS_FOR_A_COMMIT = 4;
     private static final Duration CLAIM_LIFETIME = Duration.ofSeconds(30);
     private static final int MAX_CLAIMS = 100_000;
+
+    private static final Duration TRANSACTION = Duration.ofMillis(600);
+
+    /** A transaction holds other tables while it waits, so it goes ahead of writers that have not waited this long. */
+    private static final Duration TRANSACTION_HEAD_START = Duration.ofSeconds(5);
 
     private final Ledger ledger;
     private final Platform platform;
@@ -49,11 +52,16 @@ public final class Turns {
 
     private record Claimant(TableIdentifier table, String client) {}
 
-    /** @param turnsUsed how many turns the writer has already had for this commit */
-    private record Claim(List<TableIdentifier> tables, long bookedNanos, int turnsUsed, boolean taken) {}
+    /**
+     * @param since when the writer first lost
+     * @param turnsUsed how many turns it has had since
+     * @param owed whether its next load takes one
+     */
+    private record Claim(List<TableIdentifier> tables, long since, int turnsUsed, boolean owed) {}
 
     private enum Message {
-        TAKE,
+        TAKE_FOR_LOAD,
+        TAKE_FOR_COMMIT,
         END,
         END_AND_BOOK
     }
@@ -85,19 +93,26 @@ public final class Turns {
         this.lines = new Lines(platform);
     }
 
-    /** Waits until a commit to these tables would spoil nobody's turn. */
-    public Pass pass(List<TableIdentifier> tables, String client) {
+    /**
+     * Waits until a commit to these tables would spoil nobody's turn.
+     *
+     * @param doomed it is going to be refused, which spoils nothing
+     */
+    public Pass pass(List<TableIdentifier> tables, String client, boolean doomed) {
         if (tables.size() > 1) {
-            takeAll(tables, client, TRANSACTION);
-            return new Pass(lost -> {
-                Parallel parallel = new Parallel(platform);
-                parallel.forEach(
-                        tables,
-                        table -> send(table, client, lost ? Message.END_AND_BOOK : Message.END, Duration.ZERO, tables));
-            });
+            if (!doomed) {
+                takeAll(tables, client, Message.TAKE_FOR_COMMIT, TRANSACTION);
+            }
+            return new Pass(lost -> new Parallel(platform)
+                    .forEach(
+                            tables,
+                            table -> send(
+                                    table, client, lost ? Message.END_AND_BOOK : Message.END, Duration.ZERO, tables)));
         }
         TableIdentifier table = tables.getFirst();
-        lines.enter(table, client).join();
+        if (!doomed) {
+            lines.enter(table, client).join();
+        }
         return new Pass(lost -> {
             // After a loss the turn stays: the loser may have been another of the holder's commits.
             if (lost) {
@@ -105,23 +120,19 @@ public final class Turns {
             } else {
                 end(table, client);
             }
-            lines.leave(table);
+            if (!doomed) {
+                lines.leave(table);
+            }
         });
     }
 
-    /** Holds a load until its sender's turn, if it is owed one. Everyone else passes at once. */
+    /** Holds one load for each lost commit until its sender's turn. All other loads pass at once. */
     public void beforeLoad(TableIdentifier table, String client) {
         Claim claim = claimOf(table, client);
-        if (claim == null) {
-            return;
-        }
-        if (claim.taken) {
-            // A load that timed out and was sent again keeps its place.
-            await(lines.placeOf(table, client));
-        } else if (claim.tables.size() == 1) {
-            take(table, client, lengthFor(claim));
-        } else {
-            takeAll(claim.tables, client, lengthFor(claim));
+        if (claim != null && claim.owed && claim.tables.size() == 1) {
+            redeem(table, client, lengthFor(claim));
+        } else if (claim != null && claim.owed) {
+            takeAll(claim.tables, client, Message.TAKE_FOR_LOAD, lengthFor(claim));
         }
     }
 
@@ -130,39 +141,49 @@ public final class Turns {
         Unpacker in = new Unpacker(request.body());
         Message message = Message.values()[in.tag()];
         Duration length = Comparators.min(Duration.ofMillis(in.number()), LONGEST);
+        TableIdentifier table = request.table();
         String client = request.caller().client();
         switch (message) {
-            case TAKE -> take(request.table(), client, length);
+            case TAKE_FOR_LOAD -> redeem(table, client, length);
+            case TAKE_FOR_COMMIT -> {
+                long since = platform.nanoTime() - TRANSACTION_HEAD_START.toNanos();
+                lines.take(table, new Lines.Wish(client, length, since, true)).join();
+            }
             case END ->
                 platform.execute(() -> {
                     // The commits that are waiting should build on what the transaction did.
                     ledger.sync().exceptionally(_ -> null).join();
-                    end(request.table(), client);
+                    end(table, client);
                 });
             case END_AND_BOOK -> {
-                lines.end(request.table(), client);
-                book(request.table(), client, in.untilEnd(Names::read));
+                lines.end(table, client);
+                book(table, client, in.untilEnd(Names::read));
             }
         }
         return Reply.noContent();
     }
 
-    private void takeAll(List<TableIdentifier> tables, String client, Duration length) {
+    private void takeAll(List<TableIdentifier> tables, String client, Message message, Duration length) {
         Duration total = length.plusMillis(10L * tables.size());
         tables.stream()
                 .sorted(Comparator.comparing(Names::key, Arrays::compareUnsigned))
-                .forEach(table -> send(table, client, Message.TAKE, total, List.of()));
+                .forEach(table -> send(table, client, message, total, List.of()));
         Parallel.await(ledger.sync());
     }
 
-    private void take(TableIdentifier table, String client, Duration length) {
-        claims.asMap()
-                .computeIfPresent(
-                        new Claimant(table, client),
-                        (_, claim) -> claim.taken
-                                ? claim
-                                : new Claim(claim.tables, claim.bookedNanos, claim.turnsUsed + 1, true));
-        await(lines.take(table, client, length));
+    /** A writer that is not reached in time keeps its place for its next loss. */
+    private void redeem(TableIdentifier table, String client, Duration length) {
+        Claimant claimant = new Claimant(table, client);
+        Claim claim = claimOf(table, client);
+        if (claim == null || !claim.owed) {
+            return;
+        }
+        Claim waiting = new Claim(claim.tables, claim.since, claim.turnsUsed, false);
+        if (claims.asMap().replace(claimant, claim, waiting)
+                && lines.take(table, new Lines.Wish(client, length, claim.since, false))
+                        .join()) {
+            claims.put(claimant, new Claim(claim.tables, claim.since, claim.turnsUsed + 1, false));
+        }
     }
 
     private void end(TableIdentifier table, String client) {
@@ -174,26 +195,20 @@ public final class Turns {
         Claim before = claimOf(table, client);
         claims.put(
                 new Claimant(table, client),
-                new Claim(tables, platform.nanoTime(), before == null ? 0 : before.turnsUsed, false));
+                before == null
+                        ? new Claim(tables, platform.nanoTime(), 0, true)
+                        : new Claim(tables, before.since, before.turnsUsed, before.turnsUsed < MAX_TURNS_FOR_A_COMMIT));
     }
 
     private @Nullable Claim claimOf(TableIdentifier table, String client) {
         Claim claim = claims.getIfPresent(new Claimant(table, client));
-        return claim == null || platform.nanoTime() - claim.bookedNanos > CLAIM_LIFETIME.toNanos() ? null : claim;
+        return claim == null || platform.nanoTime() - claim.since > CLAIM_LIFETIME.toNanos() ? null : claim;
     }
 
     /** A writer that never comes back stalls the table for its whole turn, so turns start short and grow for a slow writer. */
     private Duration lengthFor(Claim claim) {
         Duration first = Comparators.min(Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST), LONGEST_FIRST);
-        return Comparators.min(first.multipliedBy(1L << (2 * Math.min(claim.turnsUsed, 4))), LONGEST);
-    }
-
-    private void await(@Nullable CompletableFuture<Void> turn) {
-        if (turn != null && !turn.isDone()) {
-            CompletableFuture<Void> timeout = platform.after(MAX_WAIT);
-            CompletableFuture.anyOf(turn, timeout).join();
-            timeout.cancel(false);
-        }
+        return Comparators.min(first.multipliedBy(1L << (2 * claim.turnsUsed)), LONGEST);
     }
 
     /** A message that is lost costs only time, so the reply is ignored. */

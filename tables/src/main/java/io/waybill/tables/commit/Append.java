@@ -103,7 +103,7 @@ public final class Append implements Change {
         }
 
         Written files = write(draft.definition());
-        SnapshotInfo parent = draft.lineage().snapshot(headId);
+        SnapshotInfo parent = draft.lineage().parent(headId);
         snapshots.build(
                 draft,
                 parent,

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** What one request does to one table. It may be tried on several versions, and lands on at most one. */
 public interface Change {
     /**
-     * Does the slow work that does not depend on the exact version, before the table is locked. A refusal here is
-     * ignored, because only {@link #applyTo} sees the version that counts.
+     * Does the slow work that does not depend on the exact version, before the table is locked. A refusal here is only a forecast, because only {@link #applyTo} sees the version that counts.
      */
     default void prepare(Draft likelyBase) {}
 

@@ -51,7 +51,7 @@ final class SentSnapshot {
                 Once<Delta> parentDelta = parentInRequest.delta;
                 parentList = () -> parentDelta.get().list();
             } else {
-                SnapshotInfo parent = retained(table, sent.parentId());
+                SnapshotInfo parent = table.parent(sent.parentId());
                 parentList = () -> manifests.of(parent);
             }
             delta = new Once<>(() -> Delta.inspect(sent, parentList, manifests));
@@ -66,7 +66,7 @@ final class SentSnapshot {
     }
 
     SnapshotInfo addUnchanged(Draft draft, @Nullable SentSnapshot parentInRequest) {
-        SnapshotInfo parent = retained(draft.lineage(), sent.parentId());
+        SnapshotInfo parent = draft.lineage().parent(sent.parentId());
         if (sent.keyId() != null) {
             // An encrypted manifest list cannot be looked into.
             var _ = manifests.warehouse().read(sent.manifestList());
@@ -91,7 +91,7 @@ final class SentSnapshot {
             RebaseRules.requireSchema(draft.definition(), sent.schemaId());
         }
         Delta read = inspect(table, parentInRequest);
-        SnapshotInfo parent = retained(table, parentId);
+        SnapshotInfo parent = table.parent(parentId);
         List<Manifest> onto = manifests.of(parent);
         if (rebased) {
             RebaseRules.requireFiles(draft.definition(), read);
@@ -124,13 +124,5 @@ final class SentSnapshot {
 
     private long source() {
         return Snapshots.sourceOf(sent.manifestList());
-    }
-
-    private static @Nullable SnapshotInfo retained(Lineage table, @Nullable Long snapshotId) {
-        SnapshotInfo snapshot = table.snapshot(snapshotId);
-        if (snapshotId != null && snapshot == null) {
-            throw Refusal.lostRace("The parent snapshot " + snapshotId + " is not in the table");
-        }
-        return snapshot;
     }
 }

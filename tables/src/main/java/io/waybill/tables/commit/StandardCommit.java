@@ -93,15 +93,13 @@ public final class StandardCommit implements Change {
 
     @Override
     public void prepare(Draft likelyBase) {
-        // Reading the files of a commit that has already lost would only delay its retry.
-        if (requirements.check(likelyBase).isEmpty() || mayRebase(likelyBase)) {
-            for (SentSnapshot snapshot : sent.values()) {
-                if (snapshot.sent().keyId() == null) {
-                    snapshot.inspect(likelyBase.lineage(), parentInRequest(snapshot));
-                }
+        overtakenBranches(likelyBase);
+        for (SentSnapshot snapshot : sent.values()) {
+            if (snapshot.sent().keyId() == null) {
+                snapshot.inspect(likelyBase.lineage(), parentInRequest(snapshot));
             }
-            statisticsExist.get();
         }
+        statisticsExist.get();
     }
 
     @Override
@@ -111,17 +109,7 @@ public final class StandardCommit implements Change {
 
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
-        Set<String> overtaken = new HashSet<>();
-        for (AssertRefSnapshotID assertion : requirements.check(draft)) {
-            if (!branches.containsValue(assertion.refName())
-                    || draft.headOf(assertion.refName()) == null
-                    || !mayRebase(draft)) {
-                boolean couldRebase =
-                        isMovable() && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
-                throw Requirements.failed(assertion, draft, couldRebase ? REBASE_ADVICE : "");
-            }
-            overtaken.add(assertion.refName());
-        }
+        Set<String> overtaken = overtakenBranches(draft);
         Updates applier = new Updates(draft, updates, warehouse);
         Placement placement = new Placement(draft, overtaken, uploads);
         for (MetadataUpdate update : updates) {
@@ -140,6 +128,21 @@ public final class StandardCommit implements Change {
     public void requireFilesIn(Territory territory) {
         Updates.statisticsFiles(updates).forEach(territory::require);
         sent.values().forEach(snapshot -> snapshot.requireFilesIn(territory));
+    }
+
+    /** Checks the requirements, and returns the branches that have moved on and that the commit may be rebased onto. */
+    private Set<String> overtakenBranches(Draft draft) {
+        Set<String> overtaken = new HashSet<>();
+        for (AssertRefSnapshotID assertion : requirements.check(draft)) {
+            String branch = assertion.refName();
+            if (!branches.containsValue(branch) || draft.headOf(branch) == null || !mayRebase(draft)) {
+                boolean couldRebase =
+                        isMovable() && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
+                throw Requirements.failed(assertion, draft, couldRebase ? REBASE_ADVICE : "");
+            }
+            overtaken.add(branch);
+        }
+        return overtaken;
     }
 
     /** A branch that is set to a new snapshot also takes that snapshot's new ancestors. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,15 @@ public final class Lineage {
         Landed landed = snapshotId == null ? null : landed(snapshotId);
         byte[] row = landed == null ? null : rows.get(ListKind.SNAPSHOTS.key(tableId, landed.ordinal));
         return landed == null || row == null ? null : SnapshotInfo.of(Entry.read(landed.ordinal, row));
+    }
+
+    /** The snapshot that another is to be built on, or null only if there is to be none. */
+    public @Nullable SnapshotInfo parent(@Nullable Long snapshotId) {
+        SnapshotInfo snapshot = snapshot(snapshotId);
+        if (snapshotId != null && snapshot == null) {
+            throw Refusal.lostRace("The parent snapshot " + snapshotId + " is not in the table");
+        }
+        return snapshot;
     }
 
     /** Whether the snapshot with this serial is known to be the other one or among its ancestors. */
