@@ -43,15 +43,14 @@ record FaultRun(long seed, int rate, PrintWriter progress) {
             Stage stage = new Stage(cluster, network, history, seed);
             stage.awaitRecovery();
             for (int i = 0; i < faults.size(); i++) {
+                Fault fault = faults.get(i);
                 progress.printf(
-                        "%tT  %6.1f s  fault %d of %d: %s%n",
-                        LocalTime.now(ZoneId.systemDefault()),
-                        History.now() / 1e6,
-                        i + 1,
-                        faults.size(),
-                        faults.get(i));
-                faults.get(i).inflict(stage);
+                        "%tT %7.1f s  %4d/%d  %-24s",
+                        LocalTime.now(ZoneId.systemDefault()), History.now() / 1e6, i + 1, faults.size(), fault);
+                int before = history.writes().size();
+                fault.inflict(stage);
                 stage.awaitRecovery();
+                progress.printf("%5d writes%n", history.writes().size() - before);
             }
         });
     }

@@ -15,6 +15,7 @@ import io.waybill.harness.faults.history.Message;
 import io.waybill.harness.faults.history.Recorder;
 import io.waybill.harness.faults.wire.Network;
 import io.waybill.harness.faults.wire.Proxy;
+import io.waybill.storage.s3.LeanS3FileIO;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -53,8 +54,8 @@ public final class Load {
 
     static {
         // The client libraries log each failure with a stack trace, and here failures are the point.
-        System.setProperty("org.slf4j.simpleLogger.log.org.apache", "off");
-        System.setProperty("org.slf4j.simpleLogger.log.io.waybill.client", "off");
+        List.of("org.apache", "io.vertx", "io.waybill.client")
+                .forEach(name -> System.setProperty("org.slf4j.simpleLogger.log." + name, "off"));
     }
 
     private final Site site;
@@ -73,8 +74,8 @@ public final class Load {
         String doors = network.nodes().stream()
                 .map(node -> proxy.doorTo(node).toString())
                 .collect(joining(","));
-        stockClients = connect(RESTCatalog.class.getName(), proxy.balancer().toString(), 12);
-        ownClients = connect(WaybillCatalog.class.getName(), doors, 4);
+        stockClients = connect(RESTCatalog.class, proxy.balancer().toString(), 12);
+        ownClients = connect(WaybillCatalog.class, doors, 4);
         network.setLoss(0);
         ((SupportsNamespaces) stockClients.getFirst()).createNamespace(Namespace.of(site.namespace()));
         Site.TABLES.forEach(this::create);
@@ -95,8 +96,8 @@ public final class Load {
     }
 
     public FinalState readTables(Proxy proxy) {
-        Catalog catalog = connect(RESTCatalog.class.getName(), proxy.balancer().toString(), 1)
-                .getFirst();
+        Catalog catalog = new RESTCatalog();
+        catalog.initialize("audit", Map.of("uri", proxy.balancer().toString()));
         administrator.checkDropped(catalog.listTables(Namespace.of(site.namespace())).stream()
                 .map(TableIdentifier::name)
                 .toList());
@@ -180,8 +181,10 @@ public final class Load {
                 .commit();
     }
 
-    private static List<Catalog> connect(String implementation, String uri, int count) {
-        return Stream.generate(() -> CatalogUtil.loadCatalog(implementation, "faults", Map.of("uri", uri), null))
+    /** Iceberg's expiry leaks streams, which would use up the connection pool of its own S3 client and stall the load. */
+    private static List<Catalog> connect(Class<? extends Catalog> kind, String uri, int count) {
+        Map<String, String> properties = Map.of("uri", uri, "io-impl", LeanS3FileIO.class.getName());
+        return Stream.generate(() -> CatalogUtil.loadCatalog(kind.getName(), "faults", properties, null))
                 .limit(count)
                 .toList();
     }
