@@ -1,5 +1,6 @@
 package io.waybill.client.transport;
 
+import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -96,6 +97,10 @@ public record Sender(
                 .headers(HTTPHeaders.of(call.headers()))
                 .build();
         Map<String, String> all = new HashMap<>(headers);
+        // A commit retries on its own thread. Under one name, the other threads' commits would use up its turn.
+        all.computeIfPresent(
+                Headers.CLIENT,
+                (name, catalog) -> catalog + "-" + Thread.currentThread().getId());
         auth.authenticate(request).headers().entries().forEach(header -> all.put(header.name(), header.value()));
         return call.with(all);
     }

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
@@ -70,13 +69,14 @@ final class Lake {
         table.refresh();
         assertThat(table.currentSnapshot() == null ? List.<String>of() : live(table, "main"))
                 .as("the rows on main")
-                .containsExactlyInAnyOrderElementsOf(
-                        acknowledged.stream().map(DataFile::location).toList());
+                .isEqualTo(
+                        acknowledged.stream().map(DataFile::location).sorted().toList());
         Set<Long> onABranch = new HashSet<>();
         table.refs().forEach((name, ref) -> {
-            assertThat(live(table, name))
-                    .as("the files of %s", name)
-                    .doesNotHaveDuplicates()
+            List<String> files = live(table, name);
+            assertThat(new HashSet<>(files))
+                    .as("the distinct files of %s", name)
+                    .hasSize(files.size())
                     .allMatch(location -> table.io().newInputFile(location).exists(), "exists");
             List<Snapshot> chain = new ArrayList<>();
             SnapshotUtil.ancestorsOf(ref.snapshotId(), table::snapshot).forEach(chain::add);
@@ -89,10 +89,9 @@ final class Lake {
                             .exists());
             chain.forEach(snapshot -> onABranch.add(snapshot.snapshotId()));
         });
-        assertThat(onABranch)
-                .as("main never left a snapshot behind")
-                .containsAll(
-                        table.history().stream().map(HistoryEntry::snapshotId).toList());
+        assertThat(table.history())
+                .as("what main has been")
+                .allMatch(entry -> onABranch.contains(entry.snapshotId()), "is on a branch");
     }
 
     /** Planning opens the manifest list and every manifest, so it fails if one is missing. */
@@ -103,6 +102,6 @@ final class Lake {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        return locations;
+        return locations.stream().sorted().toList();
     }
 }
