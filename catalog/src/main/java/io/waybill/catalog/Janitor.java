@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -16,11 +15,10 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Expiry;
+import io.waybill.tables.commit.Purge;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
-import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.Head;
@@ -34,8 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
-import org.apache.iceberg.CatalogUtil;
-import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -139,11 +135,7 @@ final class Janitor {
         if (Objects.equals(Names.tableId(transaction.get(uuidKey)), tableId)) {
             transaction.delete(uuidKey);
             if (dropped.purge()) {
-                String json = new String(Segment.join(MetadataJson.whole(table)), UTF_8);
-                CatalogUtil.dropTableData(
-                        // Files elsewhere may be another table's too.
-                        warehouse.asFileIo(Territory.of(table.definition().metadata())),
-                        TableMetadataParser.fromJson(table.head().file(), json));
+                new Purge(table, warehouse).run();
             }
         }
         if (transaction.exists(dropped.key())) {
@@ -156,14 +148,8 @@ final class Janitor {
     }
 
     private void delete(List<Map.Entry<byte[], String>> files) {
-        List<Edit> done = warehouse
-                .parallel()
-                .map(files, file -> warehouse.delete(file.getValue()) ? List.of(file.getKey()) : List.<byte[]>of())
-                .stream()
-                .flatMap(List::stream)
-                .<Edit>map(Edit.Delete::new)
-                .toList();
-        propose(List.of(), done);
+        warehouse.parallel().forEach(files, file -> warehouse.delete(file.getValue()));
+        propose(List.of(), Lists.transform(files, file -> new Edit.Delete(file.getKey())));
     }
 
     private void propose(List<Condition> conditions, List<Edit> edits) {

@@ -109,7 +109,7 @@ class JanitorTest {
 
     @Test
     void aPurgeWaitsOutTheDayInWhichTheDropCanBeUndone() {
-        catalog.create("t", Map.of());
+        catalog.create("t", Map.of("write.data.path", catalog.warehouse + "/data"));
         catalog.append("t");
         catalog.load("t");
         Runnable purge = () -> catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "True"));

@@ -23,7 +23,7 @@ public final class Uploads {
         writes.values().forEach(Parallel::await);
     }
 
-    /** Only for files that no command can make live any more. */
+    /** Only for files that no command can make live any more. One that stays behind only wastes space. */
     public void discard() {
         writes.forEach((location, write) -> {
             var _ = write.thenRun(() -> {

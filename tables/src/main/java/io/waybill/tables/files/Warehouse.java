@@ -11,19 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The catalog's only way to storage. It refuses every location outside the configured ones. */
 public final class Warehouse {
     /** The largest file that the catalog reads, before and after decompression. */
     public static final int MAX_FILE_BYTES = 512 << 20;
-
-    private static final Logger LOG = LoggerFactory.getLogger(Warehouse.class);
 
     private final FileIO io;
     private final List<String> roots;
@@ -123,15 +118,6 @@ public final class Warehouse {
         return bytes;
     }
 
-    /** For Iceberg's own purge, which then reads and deletes only inside the warehouse. */
-    public FileIO asFileIo(Territory deletable) {
-        return new ReadingFileIo(location -> new InMemoryInputFile(location, read(location)), location -> {
-            if (deletable.contains(location)) {
-                delete(location);
-            }
-        });
-    }
-
     /** Produces and writes a file in the background. */
     CompletableFuture<Void> write(String location, Supplier<byte[]> content) {
         requireInside(location);
@@ -147,16 +133,15 @@ public final class Warehouse {
         return write.whenComplete((_, _) -> writing.remove(location));
     }
 
-    /** Returns whether the file is gone. A file that stays behind only wastes space. */
-    public boolean delete(String location) {
+    public void delete(String location) {
         try {
             if (contains(location)) {
                 io.deleteFile(location);
             }
-            return true;
+        } catch (NotFoundException _) {
+            // It is gone, as it should be.
         } catch (RuntimeException e) {
-            LOG.debug("Could not delete a file", e);
-            return false;
+            throw new StorageException(location, e);
         }
     }
 }

@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.files.ReadingFileIo;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.SnapshotInfo;
@@ -21,7 +20,6 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 
@@ -140,8 +138,7 @@ public final class Manifests {
 
     private static <F extends ContentFile<F>> List<F> readAll(byte[] bytes, Function<FileIO, ManifestReader<F>> open) {
         return Refusal.ifInvalid(() -> {
-            try (ManifestReader<F> reader =
-                    open.apply(new ReadingFileIo(path -> new InMemoryInputFile(path, bytes), _ -> {}))) {
+            try (ManifestReader<F> reader = open.apply(new FetchedFile(bytes))) {
                 return ImmutableList.copyOf(reader);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);

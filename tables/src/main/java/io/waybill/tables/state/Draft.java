@@ -21,7 +21,6 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The next version of a table while a commit builds it. It keeps the table consistent; its callers decide what is allowed. */
@@ -271,9 +270,7 @@ public final class Draft {
         if (definition().metadata().propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
             log.stream()
                     .limit(excess)
-                    .map(entry -> JsonUtil.parse(
-                            new String(entry.json(), UTF_8),
-                            node -> node.get("metadata-file").asText()))
+                    .map(entry -> entry.field("metadata-file"))
                     .filter(file -> MetadataFiles.isCatalogs(file, tableId))
                     .forEach(file -> Garbage.add(rows, nowMillis, file));
         }

@@ -1,7 +1,10 @@
 package io.waybill.tables.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * One element of a history list, as JSON.
@@ -23,6 +26,11 @@ public record Entry(long ordinal, long snapshotId, byte[] json) {
     static Entry read(long ordinal, byte[] row) {
         Unpacker in = new Unpacker(row);
         return new Entry(ordinal, in.fixed(), in.rest());
+    }
+
+    /** One of its JSON object's text fields. */
+    public String field(String name) {
+        return JsonUtil.parse(new String(json, UTF_8), node -> JsonUtil.getString(name, node));
     }
 
     byte[] row() {

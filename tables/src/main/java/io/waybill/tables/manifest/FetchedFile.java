@@ -1,18 +1,16 @@
-package io.waybill.tables.files;
+package io.waybill.tables.manifest;
 
 import java.util.Map;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 
-/** Hands Iceberg's readers files that the catalog has fetched itself. */
-@SuppressWarnings("serial") // It never leaves the node.
-public record ReadingFileIo(Function<String, InputFile> reader, Consumer<String> deleter) implements FileIO {
+/** Hands one of Iceberg's readers a file that the catalog has already fetched. */
+record FetchedFile(byte[] bytes) implements FileIO {
     @Override
     public InputFile newInputFile(String location) {
-        return reader.apply(location);
+        return new InMemoryInputFile(location, bytes);
     }
 
     @Override
@@ -22,7 +20,7 @@ public record ReadingFileIo(Function<String, InputFile> reader, Consumer<String>
 
     @Override
     public void deleteFile(String location) {
-        deleter.accept(location);
+        throw new UnsupportedOperationException();
     }
 
     @Override
