@@ -129,6 +129,18 @@ class JanitorTest {
     }
 
     @Test
+    void aPurgeSparesFilesOutsideTheTablesDirectories() {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+        catalog.load("t");
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
+
+        sweepAfter(Duration.ofHours(26));
+
+        assertThat(catalog.files).singleElement().asString().startsWith(catalog.warehouse + "/data/");
+    }
+
+    @Test
     void aPurgeSparesFilesThatWereRegisteredAgain() {
         catalog.create("t", Map.of());
         catalog.append("t");

@@ -112,6 +112,34 @@ class RoutingTest {
     }
 
     @Test
+    void aStoppingNodeHandsOnTheRequestsThatItReceivedItself() throws InterruptedException {
+        b.catalog = _ -> later.join();
+        var reply = b.start("POST", TABLE, new byte[1]);
+        b.served.take();
+        b.liveness.leave();
+
+        assertThat(servedBy(reply.join())).isEqualTo("c");
+    }
+
+    @Test
+    void aRequestThatWasDrivenTwiceIsNeverSaidToHaveChangedNothing() throws InterruptedException {
+        c.catalog = _ -> Reply.error(Problem.OVERLOADED, "Nothing was changed");
+        var reply = held();
+        b.served.take();
+        b.close();
+
+        assertThat(reply.join().statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aMinorityGivesUpWhateverARequestWaitsFor() {
+        var reply = held();
+        List.of(a, b, c).forEach(node -> node.hasLeader = false);
+
+        assertThat(reply.join().statusCode()).isEqualTo(503);
+    }
+
+    @Test
     void anElectionMovesNoTable() {
         List.of(a, b, c).forEach(node -> node.hasLeader = false);
         await().until(() -> !a.liveness.isServing() && !b.liveness.isServing() && !c.liveness.isServing());

@@ -38,7 +38,12 @@ public final class Links {
         options.setConnectTimeout(2000).setMaxChunkSize(64 << 10);
         PoolOptions pool = new PoolOptions().setHttp1MaxSize(CONNECTIONS_PER_PEER / threads);
         Supplier<Deployable> lane = () -> loop -> {
-            lanes.add(new Lane(Thread.currentThread(), loop, vertx.createHttpClient(options, pool)));
+            HttpClient client = vertx.httpClientBuilder()
+                    .with(options)
+                    .with(pool)
+                    .withConnectHandler(connection -> connection.exceptionHandler(Links::ignore))
+                    .build();
+            lanes.add(new Lane(Thread.currentThread(), loop, client));
             return Future.succeededFuture();
         };
         vertx.deployVerticle(lane, new DeploymentOptions().setInstances(threads))
@@ -51,8 +56,8 @@ public final class Links {
         CompletableFuture<byte[]> reply = new CompletableFuture<>();
         Buffer buffer = Buffer.buffer(body);
         lane.loop()
-                .runOnContext(_ -> lane.client()
-                        .request(HttpMethod.POST, node.getPort(), node.getHost(), path)
+                .runOnContext(_ -> Future.succeededFuture(lane.client())
+                        .compose(client -> client.request(HttpMethod.POST, node.getPort(), node.getHost(), path))
                         .compose(request -> send(request, buffer, reply))
                         .onComplete(reply::complete, reply::completeExceptionally));
         return reply;
@@ -68,7 +73,7 @@ public final class Links {
     }
 
     private Future<byte[]> send(HttpClientRequest request, Buffer body, CompletableFuture<byte[]> reply) {
-        request.exceptionHandler(reply::completeExceptionally);
+        request.exceptionHandler(Links::ignore);
         var _ = reply.whenComplete((_, failure) -> {
             if (failure != null) {
                 request.reset();
@@ -82,6 +87,12 @@ public final class Links {
 
     private static Future<byte[]> body(HttpClientResponse response) {
         ByteBuffer body = ByteBuffer.allocate(Integer.parseInt(response.getHeader(HttpHeaders.CONTENT_LENGTH)));
-        return response.handler(chunk -> body.put(chunk.getBytes())).end().map(body.array());
+        return response.exceptionHandler(Links::ignore)
+                .handler(chunk -> body.put(chunk.getBytes()))
+                .end()
+                .map(body.array());
     }
+
+    /** The reply's future fails too, and a peer that hangs up is no error of this node's to log. */
+    private static void ignore(Throwable failure) {}
 }

@@ -1,9 +1,11 @@
 package io.waybill.server.routing;
 
 import io.vertx.core.Vertx;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
 import io.waybill.server.routing.Pulse.State;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +23,13 @@ import org.slf4j.LoggerFactory;
 public final class Liveness {
     private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
     private static final long TICK_MILLIS = 100;
+    private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
+    private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
+
+    /** Requests that this node works on as their owner. */
+    final Waiting servedHere = new Waiting();
+    /** Requests that this node has to answer, whoever works on them. */
+    final Waiting received = new Waiting();
 
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, Pulse> pulses = new HashMap<>();
@@ -31,6 +40,7 @@ public final class Liveness {
     private volatile Set<String> live = Set.of();
     private volatile State state = State.WAITING;
     private volatile boolean leaving;
+    private long ticksOutOfTouch;
 
     /**
      * @param members each member's address by its id
@@ -107,13 +117,29 @@ public final class Liveness {
             LOG.info("Tables are now owned by {}", judged);
             live = Set.copyOf(judged);
         }
-        peers.forEach((id, peer) -> peer.setLive(judged.contains(id)));
+        releaseWaiting();
+    }
+
+    private void releaseWaiting() {
+        peers.forEach((id, peer) -> {
+            if (!live.contains(id)) {
+                peer.abandon();
+            }
+        });
+        if (!live.contains(self)) {
+            servedHere.cancelAll();
+        }
+        // The waits for a turn, a twin and the log are each bounded, but they add up.
+        ticksOutOfTouch = state == State.SERVING ? 0 : ticksOutOfTouch + 1;
+        if (ticksOutOfTouch * TICK_MILLIS > LONGEST_ELECTION.toMillis()) {
+            received.failOlderThan(LONGEST_HOLD, new UnavailableException("Node " + self + " cannot reach a majority"));
+        }
     }
 
     private void follow(Map<String, URI> addresses) {
         peers.forEach((id, peer) -> {
             if (!peer.uri().equals(addresses.get(id))) {
-                peer.setLive(false);
+                peer.abandon();
                 peers.remove(id);
                 pulses.remove(id);
             }

@@ -4,19 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.net.URI;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 
 /** Another node, and the forwarded requests that wait for it. */
 final class Peer {
-    private final Set<Runnable> cancellers = ConcurrentHashMap.newKeySet();
+    private final Waiting forwarded = new Waiting();
     private final URI uri;
     private final String root;
     private final Links links;
     private final BooleanSupplier mayReach;
-    private volatile boolean abandoned;
 
     /** @param root the start of each path, which names the sender and the receiver */
     Peer(URI uri, String root, Links links, BooleanSupplier mayReach) {
@@ -37,23 +34,13 @@ final class Peer {
         return state;
     }
 
-    /** Has no timeout, since a request may rightly wait long for its turn. It fails when the peer stops being live. */
     CompletableFuture<byte[]> forward(byte[] request) {
-        CompletableFuture<byte[]> reply = post("requests", request);
-        Runnable cancel = () -> reply.cancel(false);
-        cancellers.add(cancel);
-        var _ = reply.whenComplete((_, _) -> cancellers.remove(cancel));
-        if (abandoned) {
-            cancel.run();
-        }
-        return reply;
+        return forwarded.add(post("requests", request));
     }
 
-    void setLive(boolean live) {
-        abandoned = !live;
-        if (!live) {
-            cancellers.forEach(Runnable::run);
-        }
+    /** Stops waiting for it, so that the requests are driven again. */
+    void abandon() {
+        forwarded.cancelAll();
     }
 
     CompletableFuture<byte[]> post(String action, byte[] body) {

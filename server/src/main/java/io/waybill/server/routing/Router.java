@@ -37,7 +37,7 @@ public final class Router {
     }
 
     public CompletableFuture<Reply> route(Request request) {
-        return route(request, routeOf.apply(request), liveness.live());
+        return liveness.received.add(route(request, routeOf.apply(request), liveness.live()));
     }
 
     /** Tries the candidates in the order in which they would own the table, and this node at the latest. */
@@ -46,13 +46,26 @@ public final class Router {
             return serve(request);
         }
         String owner = table == null ? nearest(candidates) : Ownership.ownerOf(table, candidates);
+        return send(request, owner)
+                .exceptionallyComposeAsync(
+                        _ -> route(request, table, stillLive(candidates, owner)).thenApply(Router::inDoubt),
+                        Threads.VIRTUAL);
+    }
+
+    private CompletableFuture<Reply> send(Request request, String owner) {
         Peer peer = liveness.peer(owner);
-        if (peer == null) {
-            return serve(request);
-        }
-        return peer.forward(Wire.pack(request))
-                .thenCompose(packed -> supplyAsync(() -> Wire.reply(packed), Threads.forSize(packed.length)))
-                .exceptionallyComposeAsync(_ -> route(request, table, stillLive(candidates, owner)), Threads.VIRTUAL);
+        return peer == null
+                ? liveness.servedHere.add(serve(request))
+                : peer.forward(Wire.pack(request))
+                        .thenCompose(packed -> supplyAsync(() -> Wire.reply(packed), Threads.forSize(packed.length)));
+    }
+
+    /** A 429 says that nothing was changed, but the first owner may yet have decided the request. */
+    private static Reply inDoubt(Reply second) {
+        return second.status() != Problem.OVERLOADED.status()
+                ? second
+                : Reply.error(Problem.UNAVAILABLE, "The table's owner failed, and the next one is overloaded")
+                        .with("Retry-After", 1);
     }
 
     private Set<String> stillLive(Set<String> candidates, String failed) {
