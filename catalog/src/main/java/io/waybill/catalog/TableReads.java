@@ -148,7 +148,8 @@ final class TableReads {
                 : requireNonNullElse(Longs.tryParse(token.substring(lineage.length())), 0L);
     }
 
-    private static String lineageOf(TableState table) {
-        return table.id() + "-";
+    /** A restore from a backup uses version numbers again, so it starts a new history. */
+    private String lineageOf(TableState table) {
+        return table.id() + "-" + ledger.restoredAtMillis() + "-";
     }
 }

@@ -38,4 +38,9 @@ public interface Ledger {
 
     /** The ledger's time in epoch milliseconds, which one wrong clock cannot move. Current after {@link #sync}. */
     long now();
+
+    /** When the ledger was restored from a backup, and so lost whatever came after it, or 0 if it never was. */
+    default long restoredAtMillis() {
+        return 0;
+    }
 }

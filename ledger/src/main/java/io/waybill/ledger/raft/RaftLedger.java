@@ -99,6 +99,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         return store.timeMillis();
     }
 
+    @Override
+    public long restoredAtMillis() {
+        return store.restoredAtMillis();
+    }
+
     /** Never waits for the disk or the network. */
     public RaftStatus status() {
         return replication.status();

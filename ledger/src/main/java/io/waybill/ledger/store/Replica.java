@@ -82,6 +82,10 @@ public sealed class Replica permits Store {
         return timeMillis;
     }
 
+    public long restoredAtMillis() {
+        return position.restoredAtMillis();
+    }
+
     /** See {@link io.waybill.ledger.Ledger#rows}. */
     public Rows rows() {
         return new RowsOf(backend, this::timeMillis);
