@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /** What a {@link LocalCluster} is made of, and the config and command line of each of its processes. */
 public final class ClusterPlan {
+    private static final String QUICK_COMPILER = "-XX:TieredStopAtLevel=1";
+
     private final Path dir;
     private final @Nullable ClusterFile existing;
     private final Map<String, String> config = new TreeMap<>(Map.of("warehouse", "s3://warehouse"));
     private final List<String> jvmOptions = new ArrayList<>();
+    private final List<String> blobOptions = new ArrayList<>(List.of("-Xmx1g"));
     private Class<?> nodeMain = Main.class;
     private List<String> nodeArguments = List.of("serve", "--config");
     private @Nullable Ports ports;
@@ -92,6 +95,12 @@ public final class ClusterPlan {
         return this;
     }
 
+    /** For a light load that is soon over: small heaps, and no CPU spent on optimising code. */
+    public ClusterPlan brief() {
+        blobOptions.add(QUICK_COMPILER);
+        return jvmOptions("-Xmx512m", QUICK_COMPILER);
+    }
+
     /** Lets the processes outlive this one. */
     public ClusterPlan detached() {
         tethered = false;
@@ -120,7 +129,7 @@ public final class ClusterPlan {
         Path data = dir.resolve("blob");
         int port = ports().blob();
         List<String> arguments = List.of("--dir", data.toString(), "--port", Integer.toString(port));
-        JavaProcess process = JavaProcess.of(data, tethered, List.of("-Xmx1g"), BlobMain.class, arguments);
+        JavaProcess process = JavaProcess.of(data, tethered, blobOptions, BlobMain.class, arguments);
         return new LocalService(data, List.of(port), "/_control", process);
     }
 

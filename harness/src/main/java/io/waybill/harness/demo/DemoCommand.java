@@ -20,14 +20,14 @@ public final class DemoCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
-    @Option(names = "--seconds", paramLabel = "S", description = "How long the engines write. Default: 24.")
-    private int seconds = 24;
+    @Option(names = "--seconds", paramLabel = "S", description = "How long the engines write. Default: 18.")
+    private int seconds = 18;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
         LocalCluster cluster = LocalCluster.in(Files.createTempDirectory("waybill-demo-"))
-                .jvmOptions("-Xmx512m")
+                .brief()
                 .build();
         boolean held = false;
         try (cluster) {

@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
-import java.util.concurrent.Executors;
 import org.apache.iceberg.rest.RESTCatalog;
 
 /** An engine's process: {@code ENGINE URI DIRECTORY}. It commits until a file named "stop" appears there. */
@@ -21,7 +20,9 @@ final class EngineMain {
 
     /** Fails as soon as one writer does. */
     static void run(Engine engine, URI uri, Path dir) throws InterruptedException, ExecutionException {
-        var writers = new ExecutorCompletionService<Boolean>(Executors.newVirtualThreadPerTaskExecutor());
+        // Not virtual threads: Hadoop takes locks in class initialisers, which deadlocks them on a small machine.
+        var writers = new ExecutorCompletionService<Boolean>(
+                task -> Thread.ofPlatform().start(task));
         for (int number = 1; number <= engine.writers(); number++) {
             String name = engine.label() + number;
             writers.submit(() -> {

@@ -20,7 +20,6 @@ import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A bad load balancer. It spreads requests over the nodes, and hangs up on some commits after they have landed. */
@@ -42,7 +41,7 @@ final class LossyProxy implements AutoCloseable {
         System.setProperty("sun.net.httpserver.nodelay", "true");
         server = HttpServer.create(
                 new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), port), 128, "/", this::relay);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        server.setExecutor(task -> Thread.ofPlatform().daemon().start(task));
         server.start();
     }
 

@@ -51,7 +51,7 @@ class LookingInTest {
 
     @BeforeAll
     void start(@TempDir Path dir) {
-        cluster = LocalCluster.in(dir).start();
+        cluster = LocalCluster.in(dir).brief().start();
         operator = new Operator(cluster.uris().getFirst());
         catalog.initialize("local", cluster.clientProperties());
         catalog.createNamespace(DEPOT);

@@ -35,7 +35,7 @@ class RunbookTest {
 
     @BeforeEach
     void start() {
-        cluster = LocalCluster.in(dir).start();
+        cluster = LocalCluster.in(dir).brief().start();
         operator = new Operator(cluster.uris().getFirst());
     }
 
