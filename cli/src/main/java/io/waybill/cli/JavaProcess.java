@@ -23,20 +23,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JavaProcess {
     private static final String MARK = "-Dwaybill.process=";
+    private static final Path SETSID = Path.of("/usr/bin/setsid");
     private static final Duration TIME_TO_STOP = Duration.ofSeconds(30);
 
     private final Path name;
-    private final List<String> arguments;
+    private final List<String> command;
     // Holding the process keeps its standard input open, which is what a tethered child watches.
     private @Nullable Process child;
 
-    /**
-     * @param name an absolute path that no other process uses; output is appended to {@code name.log}
-     * @param arguments what follows {@code java}
-     */
-    JavaProcess(Path name, List<String> arguments) {
+    private JavaProcess(Path name, List<String> command) {
         this.name = name;
-        this.arguments = List.copyOf(arguments);
+        this.command = command;
     }
 
     /** A process that dies with this one, and logs to {@code name.log}. It is not started yet. */
@@ -44,15 +41,23 @@ public final class JavaProcess {
         return of(name, true, jvmOptions, main, List.of(arguments));
     }
 
+    /** @param name a path that no other process uses */
     static JavaProcess of(Path name, boolean tethered, List<String> jvmOptions, Class<?> main, List<String> arguments) {
-        List<String> all = new ArrayList<>(standardOptions());
-        all.addAll(jvmOptions);
-        if (tethered) {
-            all.add(Tether.class.getName());
+        List<String> command = new ArrayList<>();
+        if (!tethered && Files.isExecutable(SETSID)) {
+            // In a session of its own, it survives the closing of the terminal.
+            command.add(SETSID.toString());
         }
-        all.add(main.getName());
-        all.addAll(arguments);
-        return new JavaProcess(name.toAbsolutePath(), all);
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.add(MARK + name.toAbsolutePath());
+        command.addAll(standardOptions());
+        command.addAll(jvmOptions);
+        if (tethered) {
+            command.add(Tether.class.getName());
+        }
+        command.add(main.getName());
+        command.addAll(arguments);
+        return new JavaProcess(name.toAbsolutePath(), command);
     }
 
     /** Starts it unless it is running. */
@@ -60,10 +65,6 @@ public final class JavaProcess {
         if (isRunning()) {
             return;
         }
-        List<String> command = new ArrayList<>();
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.add(MARK + name);
-        command.addAll(arguments);
         ProcessBuilder builder =
                 new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(Redirect.appendTo(log().toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
