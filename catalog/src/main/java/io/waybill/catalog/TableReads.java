@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Pipeline;
@@ -62,16 +63,27 @@ final class TableReads {
 
     /** What a client that holds an earlier version needs in order to have this one. */
     Reply changes(Request request) {
+        if (request.parameters().containsKey("newest")) {
+            return glance(request);
+        }
         TableState table = newest(request, request.flag("file"));
         long held = heldVersion(request.parameters().get("since"), table);
         boolean full = !table.head().extendsVersion(held);
-        String sizes = Stream.of(ListKind.values())
-                .map(kind -> "\"" + kind.field() + "\":" + table.list(kind).size())
-                .collect(Collectors.joining(","));
-        String fields = "\"token\":\"" + tokenOf(table) + "\",\"full\":" + full + ",\"sizes\":{" + sizes + "},"
+        String fields = "\"token\":\"" + tokenOf(table) + "\",\"full\":" + full + "," + sizesField(table)
                 + locationField(table);
         List<Segment> metadata = full ? MetadataJson.whole(table) : MetadataJson.since(table, held);
         return new Reply(200, Map.of(), MetadataJson.gzipInside(fields, metadata), true);
+    }
+
+    /** For people: the end of a history, at a cost that does not grow with it. There is no token to go on from. */
+    private Reply glance(Request request) {
+        Integer count = Ints.tryParse(request.parameters().getOrDefault("newest", ""));
+        if (count == null || count < 1) {
+            throw Refusal.badRequest("newest must be a positive number");
+        }
+        TableState table = newest(request, false);
+        return new Reply(
+                200, Map.of(), MetadataJson.gzipInside(sizesField(table), MetadataJson.newest(table, count)), true);
     }
 
     /** The table exactly as a commit left it, or as it is now if that version's file is gone. */
@@ -124,6 +136,12 @@ final class TableReads {
                 Map.of("ETag", tagOf(table, refsOnly)),
                 MetadataJson.gzipInside(locationField(table), metadata),
                 true);
+    }
+
+    private static String sizesField(TableState table) {
+        return Stream.of(ListKind.values())
+                .map(kind -> "\"" + kind.field() + "\":" + table.list(kind).size())
+                .collect(Collectors.joining(",", "\"sizes\":{", "},"));
     }
 
     private static String locationField(TableState table) {

@@ -1,7 +1,5 @@
 package io.waybill.cli.admin;
 
-import static java.util.Comparator.comparingLong;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -28,8 +26,7 @@ public final class TableCommands {
 
     @Command(description = "Show a table's columns.")
     void schema(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
-        JsonNode metadata =
-                remote.client().get(Names.tablePath(table) + "?snapshots=refs").path("metadata");
+        JsonNode metadata = metadata(remote, table, 1);
         for (JsonNode schema : metadata.path("schemas")) {
             if (schema.path("schema-id").equals(metadata.path("current-schema-id"))) {
                 remote.table(schema.path("fields"), "id", "name", "required", "type");
@@ -46,16 +43,7 @@ public final class TableCommands {
             throw new Failure("--limit must be at least 1.");
         }
         ArrayNode rows = Output.object().arrayNode();
-        remote.client()
-                .get(Names.tablePath(table))
-                .at("/metadata/snapshots")
-                .valueStream()
-                .map(TableCommands::historyRow)
-                .sorted(comparingLong((JsonNode row) -> row.path("sequence").asLong())
-                        .thenComparingLong(row -> row.path("at-ms").asLong())
-                        .reversed())
-                .limit(limit)
-                .forEach(rows::add);
+        metadata(remote, table, limit).path("snapshots").forEach(snapshot -> rows.insert(0, historyRow(snapshot)));
         remote.table(rows, "sequence", "snapshot-id", "at-ms", "operation", "added-rows", "total-rows", "writer");
     }
 
@@ -74,6 +62,12 @@ public final class TableCommands {
     void undrop(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
         remote.client().post(Names.tablePath(table) + "/undrop", Map.of());
         remote.done(table + " is back.");
+    }
+
+    private static JsonNode metadata(Remote remote, String table, int snapshots) {
+        return remote.client()
+                .get(Names.tablePath(table) + "/changes?newest=" + snapshots)
+                .path("metadata");
     }
 
     private static void listInto(ArrayNode rows, NodeClient client, String namespace) {

@@ -1,7 +1,6 @@
 import { tableLink, writers } from "./overview.js";
 import { card, code, count, facts, get, grid, h, link, pill, time } from "./page.js";
 
-const SNAPSHOTS_SHOWN = 100;
 const levelsOf = (namespace) => (namespace ? namespace.split("\x1f") : []);
 const namespaceLink = (levels) => link({ view: "tables", namespace: levels.join("\x1f") }, levels.at(-1));
 
@@ -27,13 +26,12 @@ export async function tables(route) {
 }
 
 export async function table({ namespace, name }) {
-  const [{ metadata }, busiest] = await Promise.all([
-    get(`/v1/namespaces/${encodeURIComponent(namespace)}/tables/${encodeURIComponent(name)}`),
+  const [{ metadata, sizes }, busiest] = await Promise.all([
+    get(`/v1/namespaces/${encodeURIComponent(namespace)}/tables/${encodeURIComponent(name)}/changes?newest=100`),
     // Reading a table takes a smaller grant than reading everyone's activity.
     get("/v1/admin/overview").then((overview) => overview.tables, () => []),
   ]);
   const activity = busiest.find((other) => other.name === name && other.namespace.join("\x1f") === namespace);
-  const snapshots = metadata.snapshots ?? [];
   return [
     trail(levelsOf(namespace), name),
     h("div", { class: "pair" }, card("Schema", "", schema(metadata)), card("Table", "", facts([
@@ -44,8 +42,7 @@ export async function table({ namespace, name }) {
       ...Object.entries(metadata.properties ?? {}).map(([key, value]) => [key, code(value)]),
     ]))),
     activity && card("Writers", "last minute, longest wait first", writers(activity.writers)),
-    card("History", `${count(Math.min(SNAPSHOTS_SHOWN, snapshots.length))} of ${count(snapshots.length)} snapshots, newest first`,
-      history(snapshots, metadata.refs ?? {})),
+    card("History", `${count(metadata.snapshots.length)} of ${count(sizes.snapshots)} snapshots, newest first`, history(metadata)),
   ];
 }
 
@@ -68,10 +65,9 @@ function typeName(type) {
   }
 }
 
-function history(snapshots, refs) {
+function history({ snapshots, refs }) {
   const refsAt = (id) => Object.keys(refs).filter((name) => refs[name]["snapshot-id"] === id).map((name) => pill(name, "cool"));
-  const newestFirst = snapshots.toSorted((a, b) => b["sequence-number"] - a["sequence-number"] || b["timestamp-ms"] - a["timestamp-ms"]);
-  return grid(newestFirst.slice(0, SNAPSHOTS_SHOWN), [
+  return grid(snapshots.toReversed(), [
     ["Sequence", (snapshot) => count(snapshot["sequence-number"])],
     ["Snapshot", (snapshot) => [code(snapshot["snapshot-id"]), ...refsAt(snapshot["snapshot-id"])]],
     ["Time", (snapshot) => time(snapshot["timestamp-ms"])],

@@ -106,12 +106,11 @@ public final class HistoryList {
 
     /** The ordinals of the oldest entries. */
     List<Long> oldest(int count) {
-        return LongStream.concat(
-                        chunks.stream().flatMapToLong(chunk -> Arrays.stream(chunk.ordinals())),
-                        tail.stream().mapToLong(Entry::ordinal))
-                .limit(Math.max(count, 0))
-                .boxed()
-                .toList();
+        return ordinals().limit(Math.max(count, 0)).boxed().toList();
+    }
+
+    HistoryList newest(int count) {
+        return from(ordinals().skip(Math.max(size - count, 0)).findFirst().orElse(Long.MAX_VALUE));
     }
 
     /** Without the entries at these ordinals, which are in order. */
@@ -153,6 +152,12 @@ public final class HistoryList {
         } else if (!chunks.isEmpty()) {
             out.removeLast();
         }
+    }
+
+    private LongStream ordinals() {
+        return LongStream.concat(
+                chunks.stream().flatMapToLong(chunk -> Arrays.stream(chunk.ordinals())),
+                tail.stream().mapToLong(Entry::ordinal));
     }
 
     /** Applies a test that every entry after {@code last} passes. */

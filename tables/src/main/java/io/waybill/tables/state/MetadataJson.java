@@ -38,6 +38,11 @@ public final class MetadataJson {
                 kind -> kind == ListKind.SNAPSHOTS ? table.list(kind).about(ids) : table.list(kind));
     }
 
+    /** With only the last entries of each list. */
+    public static List<Segment> newest(TableState table, int count) {
+        return render(table, true, kind -> table.list(kind).newest(count));
+    }
+
     /** What was added after a version that this one {@linkplain Head#extendsVersion extends}. */
     public static List<Segment> since(TableState table, long version) {
         long first = Entry.firstOrdinalOf(version + 1);
