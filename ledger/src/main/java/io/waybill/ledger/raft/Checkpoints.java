@@ -20,7 +20,9 @@ import com.google.common.io.MoreFiles;
 import io.waybill.ledger.store.Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The store's checkpoints, as the snapshots behind which JRaft drops the log and from which a node catches up. */
 final class Checkpoints {
@@ -52,6 +54,9 @@ final class Checkpoints {
     /** At a restart the store is already past its own checkpoint, and nothing is copied. */
     LogId load(SnapshotReader reader) {
         SnapshotMeta meta = reader.load();
+        for (String file : reader.listFiles()) {
+            checkState(Files.exists(Path.of(reader.getPath(), file)), "%s lacks %s", reader.getPath(), file);
+        }
         if (store.appliedIndex() < meta.getLastIncludedIndex()) {
             store.install(Path.of(reader.getPath(), FOLDER));
         }
@@ -59,10 +64,10 @@ final class Checkpoints {
     }
 
     /** Starts a log behind a checkpoint of a restored store, so that other nodes copy it instead of missing it. */
-    void beginLog(NodeOptions node) {
+    void beginLog(NodeOptions node, List<Member> founders) {
         BootstrapOptions options = new BootstrapOptions();
         options.setGroupId(Engine.GROUP);
-        options.setGroupConf(node.getInitialConf());
+        options.setGroupConf(Peers.configuration(founders));
         options.setLastLogIndex(2); // past its own first entry, or JRaft would keep that in the log
         options.setLogUri(node.getLogUri());
         options.setRaftMetaUri(node.getRaftMetaUri());

@@ -6,6 +6,7 @@ import static java.util.Comparator.naturalOrder;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.collect.Comparators;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,7 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 final class DiskGuard {
     private static final Logger LOG = LoggerFactory.getLogger(DiskGuard.class);
+    private static final Duration STORAGE_WAIT = Duration.ofSeconds(5);
 
+    private final long startedAt = System.nanoTime();
     private final RaftConfig config;
     private final DataDirectory directory;
     private final Engine engine;
@@ -86,7 +89,8 @@ final class DiskGuard {
         if (directory.isSealed() && stored != null) {
             trust();
         } else {
-            findFloor(survey, own, mark, stored != null || directory.isSealed());
+            boolean storageIsDown = System.nanoTime() - startedAt > STORAGE_WAIT.toNanos();
+            findFloor(survey, own, mark, stored != null || (directory.isSealed() && storageIsDown));
         }
     }
 
@@ -124,13 +128,19 @@ final class DiskGuard {
         if (known == null) {
             engine.assumeVoters(voters);
             engine.spendVote(witnesses.stream().mapToLong(Profile::term).max().orElse(0));
+            engine.giveUpOnLeader();
             doubt("Its disk is %s, and it is catching up".formatted(condition()));
         }
         floor = known == null ? longest : Comparators.min(known, longest);
+        if (mayElect(engine.lastEntry())) {
+            engine.allowCandidacy();
+        }
     }
 
     private synchronized void trust() {
         directory.seal(true);
+        engine.assumeVoters(voters);
+        engine.allowCandidacy();
         floor = new LogId();
         trusted = true;
     }

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.BallotBox;
+import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -151,10 +152,23 @@ final class Engine implements AutoCloseable {
         return index;
     }
 
-    /** Tells a node with an empty log who votes, since JRaft refuses candidates that it has not heard of. */
+    /** Tells a node who votes, if its log is empty and so cannot. */
     void assumeVoters(List<Member> voters) {
         if (lastEntry().getIndex() == 0) {
             node.resetPeers(Peers.configuration(voters));
+        }
+    }
+
+    void allowCandidacy() {
+        if (node.getServerId().isPriorityNotElected()) {
+            node.getServerId().setPriority(ElectionPriority.Disabled);
+        }
+    }
+
+    /** Reads the whole log. */
+    void requireUnbrokenLog() {
+        for (long index = log().getFirstLogIndex(); index <= log().getLastLogIndex(); index++) {
+            checkState(log().getTerm(index) != 0, "The log in %s lacks entry %s", config.directory, index);
         }
     }
 

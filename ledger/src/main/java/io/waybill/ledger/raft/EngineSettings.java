@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.core.ElectionPriority;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
@@ -32,9 +33,8 @@ final class EngineSettings extends DefaultJRaftServiceFactory {
         options.setLogUri(directory.resolve("log").toString());
         options.setRaftMetaUri(directory.resolve("vote").toString());
         options.setSnapshotUri(directory.resolve("checkpoints").toString());
-        if (config.founders.contains(config.self)) {
-            options.setInitialConf(Peers.configuration(config.founders));
-        }
+        // Until the disk guard has spoken, the node knows no voters that its log does not name, and does not stand.
+        options.setElectionPriority(ElectionPriority.NotElected);
         options.setElectionTimeoutMs(Math.toIntExact(config.electionTimeout.toMillis()));
         options.setSnapshotIntervalSecs((int) MINUTES.toSeconds(30));
         options.setFilterBeforeCopyRemote(true);

@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparing;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collections;
 import java.util.HashSet;
@@ -60,6 +61,7 @@ final class Lookout {
         if (!guard.isTrusted()) {
             asked.addAll(guard.voters());
             asked.addAll(config.founders);
+            asked.addAll(requireNonNullElse(marks.laterVoters(), List.of()));
         }
         Survey everyone = Survey.take(network, asked);
         if (directory.cluster() == DataDirectory.NONE) {
@@ -82,23 +84,29 @@ final class Lookout {
         }
     }
 
-    /** An empty node joins the cluster that its peers name. Only when every founder is empty does a new one begin. */
+    /**
+     * An empty node joins the cluster that its peers name. A new one begins only if every founder is empty, and no
+     * other node is on record as having voted beside them.
+     */
     private void findCluster(Survey survey) {
         List<Long> named = survey.profiles().values().stream()
                 .map(Profile::cluster)
                 .filter(cluster -> cluster != DataDirectory.NONE)
                 .distinct()
                 .toList();
-        List<String> silent = survey.silent(config.founders);
-        boolean first = Collections.min(config.founders, comparing(Member::id)).equals(config.self);
+        List<Member> later = marks.laterVoters();
         if (named.size() == 1) {
             directory.join(named.getFirst());
-        } else if (named.isEmpty() && silent.isEmpty() && first) {
-            directory.join(DataDirectory.newCluster());
-        } else if (!silent.isEmpty()) {
-            guard.doubt("Its disk is empty, so it waits to hear from " + silent);
         } else if (!named.isEmpty()) {
             guard.doubt("Its disk is empty, and the other nodes belong to different clusters");
+        } else if (!survey.silent(config.founders).isEmpty()) {
+            guard.doubt("Its disk is empty, so it waits to hear from " + survey.silent(config.founders));
+        } else if (later == null) {
+            guard.doubt("Its disk is empty, and storage has not yet said whether its cluster exists");
+        } else if (!later.isEmpty()) {
+            guard.doubt("Its disk is empty, but storage says that its cluster lives on as " + later);
+        } else if (Collections.min(config.founders, comparing(Member::id)).equals(config.self)) {
+            directory.join(DataDirectory.newCluster());
         }
     }
 

@@ -3,8 +3,12 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.net.HostAndPort;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A node's name and addresses. To give a node another address, replace it with a new member. */
 public record Member(String id, String host, int httpPort, int raftPort) {
@@ -25,6 +29,16 @@ public record Member(String id, String host, int httpPort, int raftPort) {
         checkArgument(parts.matches(), "A member is written id=host:httpPort:raftPort, not '%s'", text);
         return new Member(
                 parts.group(1), parts.group(2), Integer.parseInt(parts.group(3)), Integer.parseInt(parts.group(4)));
+    }
+
+    static Packer writeAll(List<Member> members, Packer out) {
+        out.number(members.size());
+        members.forEach(member -> out.text(member.toString()));
+        return out;
+    }
+
+    static List<Member> readAll(Unpacker in) {
+        return Stream.generate(in::text).limit(in.count()).map(Member::parse).toList();
     }
 
     @Override

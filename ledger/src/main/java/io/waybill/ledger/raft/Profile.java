@@ -28,9 +28,8 @@ record Profile(
     byte[] pack() {
         Packer out = new Packer().fixed(cluster).flag(trusted).flag(ready).number(term);
         Stream.of(lastEntry, mark, askersMark).forEach(id -> LogIds.write(id, out));
-        out.fixed(wallMillis).fixed(ledgerMillis).number(voters.size());
-        voters.forEach(voter -> out.text(voter.toString()));
-        return out.pack();
+        out.fixed(wallMillis).fixed(ledgerMillis);
+        return Member.writeAll(voters, out).pack();
     }
 
     static Profile unpack(byte[] bytes) {
@@ -45,6 +44,6 @@ record Profile(
                 LogIds.read(in),
                 in.fixed(),
                 in.fixed(),
-                Stream.generate(in::text).limit(in.count()).map(Member::parse).toList());
+                Member.readAll(in));
     }
 }

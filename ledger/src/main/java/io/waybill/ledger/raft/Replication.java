@@ -125,12 +125,15 @@ final class Replication implements AutoCloseable {
         NodeOptions options = options(directory.raft());
         options.setFsm(new Callbacks(applier, checkpoints, leadership, sequencer, this::halt, elections));
         engine.start(options);
+        if (directory.isCopy()) {
+            engine.requireUnbrokenLog();
+        }
     }
 
     private void beginRestoredLog(Checkpoints checkpoints) {
         try {
             Path draft = Files.createTempDirectory(config.directory, "raft-");
-            checkpoints.beginLog(options(draft));
+            checkpoints.beginLog(options(draft), config.founders);
             Utils.atomicMoveFile(draft.toFile(), directory.raft().toFile(), true);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -156,7 +159,7 @@ final class Replication implements AutoCloseable {
         started = true;
         every(Duration.ofMillis(100), lookout::look);
         every(Duration.ofMillis(100), upkeep::tend);
-        every(Duration.ofSeconds(1), marks::publish);
+        every(Duration.ofSeconds(1), () -> marks.publish(engine.roster().voters()));
         every(PULSE, () -> {
             clock.advanceTo(store.timeMillis());
             sequencer.pulse();

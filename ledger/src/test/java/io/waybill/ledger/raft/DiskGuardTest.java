@@ -100,6 +100,27 @@ class DiskGuardTest {
     }
 
     @Test
+    void anEmptiedSoleFounderDoesNotBeginASecondCluster() throws IOException {
+        cluster = new TestCluster(root, 1).startAll();
+        for (String id : List.of("n2", "n3")) {
+            cluster.start(id);
+            cluster.node("n1").membership().add(cluster.member(id));
+            cluster.node("n1").membership().promote(id);
+        }
+        cluster.write("n1", "acknowledged");
+        awaitMarkOf("n1");
+        cluster.crash("n1");
+        delete(cluster.directory("n1"));
+        cluster.isolate("n1");
+        RaftLedger emptied = cluster.start("n1");
+
+        await().untilAsserted(() -> assertThat(emptied.status().problem()).contains("lives on"));
+        cluster.heal();
+        assertThat(cluster.has("n1", "acknowledged")).isTrue();
+        cluster.assertReplicasAgree();
+    }
+
+    @Test
     void aClusterWhoseDisksAreAllOldRefusesToServe() throws IOException {
         cluster = new TestCluster(root, 1).startAll();
         cluster.crash("n1");

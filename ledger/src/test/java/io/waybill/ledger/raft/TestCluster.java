@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
@@ -201,11 +202,15 @@ final class TestCluster implements AutoCloseable {
         MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
     }
 
+    /** Like cp, skips the files that vanish meanwhile. */
     static void copy(Path from, Path to) throws IOException {
-        try (Stream<Path> files = Files.walk(from)) {
-            for (Path file : files.toList()) {
-                Files.copy(file, to.resolve(from.relativize(file)));
+        try {
+            Files.copy(from, to);
+            for (Path child : Files.isDirectory(to) ? MoreFiles.listFiles(from) : List.<Path>of()) {
+                copy(child, to.resolve(child.getFileName()));
             }
+        } catch (NoSuchFileException _) {
+            // the node is running
         }
     }
 
