@@ -8,6 +8,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
 import java.io.ByteArrayInputStream;
@@ -36,6 +37,7 @@ import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.iceberg.avro.Avro;
 
 /**
  * Avro's container format, for files of a few records. Avro's own reader and writer parse or print the schema for each
@@ -53,6 +55,12 @@ final class AvroFile {
             .weigher((ByteBuffer text, Schema _) -> text.capacity())
             .build(text ->
                     new Schema.Parser().parse(UTF_8.decode(text.duplicate()).toString()));
+
+    static {
+        // Iceberg registers its "map" type with Avro as this class loads. A schema parsed sooner would lack it for
+        // good.
+        Reflection.initialize(Avro.class);
+    }
 
     interface RecordReader<T> {
         T read(Schema schema, Decoder in) throws IOException;
