@@ -176,7 +176,7 @@ final class Append implements AppendFiles {
             metrics.attempts().increment();
             Call call = Call.post(table.path("append"), request.on(table.headOf(branch)), table.name);
             try {
-                return commit.send(table.sender, call);
+                return commit.send(table.sender, call, answer -> Outcome.of(answer.json()));
             } catch (CommitFailedException | ConflictException e) {
                 table.load(false);
                 if (retries <= 0 || e instanceof ConflictException) {

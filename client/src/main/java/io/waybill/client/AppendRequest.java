@@ -66,7 +66,7 @@ final class AppendRequest {
         int characters = 0;
         for (DataFile file : files) {
             PartitionSpec spec = table.spec(file.specId());
-            if (characters > MOST_INLINE_CHARACTERS || !survivesJson(spec)) {
+            if (characters > MOST_INLINE_CHARACTERS || !survivesJson(file, spec)) {
                 return false;
             }
             String entry = ContentFileParser.toJson(file, spec);
@@ -77,9 +77,9 @@ final class AppendRequest {
         return true;
     }
 
-    /** Iceberg's JSON for a data file has no room for NaN, nor for a partition of dropped fields only. */
-    private static boolean survivesJson(PartitionSpec spec) {
-        return spec.isPartitioned() != spec.fields().isEmpty()
+    /** Iceberg's JSON for a data file has no room for NaN, nor for a partition in a spec whose fields were all dropped. */
+    private static boolean survivesJson(DataFile file, PartitionSpec spec) {
+        return spec.isPartitioned() == (file.partition().size() > 0)
                 && spec.partitionType().fields().stream()
                         .map(field -> field.type().typeId())
                         .noneMatch(type -> type == TypeID.FLOAT || type == TypeID.DOUBLE);

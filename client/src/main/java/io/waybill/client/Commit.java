@@ -11,17 +11,13 @@ import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.rest.ErrorHandlers;
-import org.apache.iceberg.rest.ResourcePaths;
-import org.apache.iceberg.rest.requests.CommitTransactionRequest;
-import org.apache.iceberg.rest.requests.CommitTransactionRequestParser;
-import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,18 +78,8 @@ public final class Commit {
         return summary;
     }
 
-    /**
-     * Sends a standard commit. Even for one table it goes to the endpoint for transactions, whose answer has no body:
-     * the catalog neither writes a metadata file nor sends the table's history back.
-     */
-    void send(Sender sender, ResourcePaths paths, List<UpdateTableRequest> changes, boolean rebase) {
-        String json = CommitTransactionRequestParser.toJson(new CommitTransactionRequest(changes));
-        Call call = Call.post(paths.commitTransaction(), json, changes.get(0).identifier());
-        send(sender, call.with(Map.of(Headers.REBASE, Boolean.toString(rebase))));
-    }
-
     /** Sends the next attempt, and returns the receipt or throws the refusal. */
-    Outcome send(Sender sender, Call call) {
+    Outcome send(Sender sender, Call call, Function<Answer, Outcome> receiptOf) {
         if (receipt != null) {
             throw new IllegalStateException("Commit " + key + " has landed. Another change needs another Commit");
         }
@@ -103,7 +89,7 @@ public final class Commit {
             Answer answer = sender.send(call.with(Map.of(Headers.KEY, keyOf(attempt))), sentBefore);
             Outcome original = originalOf(answer);
             if (answer.isSuccess() || (original != null && original.isCommitted())) {
-                receipt = original != null ? original : Outcome.of(answer);
+                receipt = original != null ? original : receiptOf.apply(answer);
                 return receipt;
             }
             boolean replayed = "true".equals(answer.header(Headers.REPLAYED));

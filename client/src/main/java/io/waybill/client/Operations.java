@@ -1,5 +1,6 @@
 package io.waybill.client;
 
+import io.waybill.client.transport.Call;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -11,7 +12,11 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.apache.iceberg.rest.requests.CommitTransactionRequest;
+import org.apache.iceberg.rest.requests.CommitTransactionRequestParser;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.requests.UpdateTableRequestParser;
 import org.apache.iceberg.util.LocationUtil;
 
 /**
@@ -33,6 +38,11 @@ record Operations(
         return new Operations(table, commits, () -> false, withFile, table::definition);
     }
 
+    static Call transaction(ResourcePaths paths, List<UpdateTableRequest> changes) {
+        String json = CommitTransactionRequestParser.toJson(new CommitTransactionRequest(changes));
+        return Call.post(paths.commitTransaction(), json, changes.get(0).identifier());
+    }
+
     @Override
     public TableMetadata current() {
         return table.current(withFile);
@@ -47,7 +57,12 @@ record Operations(
     public void commit(TableMetadata base, TableMetadata metadata) {
         List<MetadataUpdate> updates = metadata.changes();
         var change = UpdateTableRequest.create(table.name, UpdateRequirements.forUpdateTable(base, updates), updates);
-        commits.get().send(table.sender, table.paths, List.of(change), rebase.getAsBoolean());
+        // A transaction's answer has no body, so the catalog neither writes a metadata file nor sends the history back.
+        // Other changes are rare, and each gets its file in the table's metadata log.
+        Call call = updates.stream().anyMatch(MetadataUpdate.AddSnapshot.class::isInstance)
+                ? transaction(table.paths, List.of(change))
+                : Call.post(table.paths.table(table.name), UpdateTableRequestParser.toJson(change), table.name);
+        commits.get().send(table.sender, call.rebasing(rebase.getAsBoolean()), Outcome::ofHeaders);
         table.changed();
     }
 

@@ -34,11 +34,8 @@ public record Outcome(
         return kind == Kind.COMMITTED;
     }
 
-    /** From a success, which has a receipt in its body or only a header. */
-    static Outcome of(Answer answer) {
-        if (answer.body().length > 0) {
-            return of(answer.json());
-        }
+    /** From a standard commit's headers. Its body, if any, is the whole table. */
+    static Outcome ofHeaders(Answer answer) {
         String snapshotId = answer.header(Headers.SNAPSHOT_ID);
         return new Outcome(Kind.COMMITTED, snapshotId == null ? null : Long.valueOf(snapshotId), null, null);
     }

@@ -4,11 +4,14 @@ import io.waybill.client.transport.Sender;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.MetadataTableType;
 import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
 import org.apache.iceberg.catalog.Catalog.TableBuilder;
 import org.apache.iceberg.catalog.LoadContext;
 import org.apache.iceberg.catalog.TableCommit;
@@ -55,6 +58,9 @@ final class Session extends RESTSessionCatalog {
     public TableBuilder buildTable(SessionContext context, TableIdentifier name, Schema schema) {
         return Intercepted.of(TableBuilder.class, super.buildTable(context, name, schema), (method, proceed) -> {
             Object result = proceed.get();
+            if (result instanceof BaseTransaction open) {
+                return adopt(open);
+            }
             return result instanceof Table created ? adopt(name, created) : result;
         });
     }
@@ -73,7 +79,7 @@ final class Session extends RESTSessionCatalog {
         List<UpdateTableRequest> requests = changes.stream()
                 .map(change -> UpdateTableRequest.create(change.identifier(), change.requirements(), change.updates()))
                 .toList();
-        commit.send(sender(), wiring.paths(), requests, false);
+        commit.send(sender(), Operations.transaction(wiring.paths(), requests).rebasing(false), Outcome::ofHeaders);
     }
 
     Sender sender() {
@@ -94,6 +100,15 @@ final class Session extends RESTSessionCatalog {
         WaybillTable table = wiring.table(name() + "." + name, name, Version.NONE);
         table.refresh();
         return table;
+    }
+
+    /** The same create or replace, reporting to our reporter. */
+    private Transaction adopt(BaseTransaction stock) {
+        return stock.startMetadata() == null
+                ? Transactions.createTableTransaction(
+                        stock.tableName(), stock.underlyingOps(), stock.currentMetadata(), wiring.reporter())
+                : Transactions.replaceTableTransaction(
+                        stock.tableName(), stock.underlyingOps(), stock.currentMetadata(), wiring.reporter());
     }
 
     private WaybillTable adopt(TableIdentifier name, Table stock) {

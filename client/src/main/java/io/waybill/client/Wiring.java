@@ -18,6 +18,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.ResolvingFileIO;
+import org.apache.iceberg.metrics.LoggingMetricsReporter;
 import org.apache.iceberg.metrics.MetricsReporter;
 import org.apache.iceberg.rest.RESTCatalogProperties;
 import org.apache.iceberg.rest.RESTClient;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and owns a catalog's parts. Iceberg configures a catalog after constructing it, so they come in stages. */
 final class Wiring implements Function<Map<String, String>, RESTClient>, Closeable {
-    private record Ready(Sender sender, ResourcePaths paths, FileIO io, MetricsReporter reporter) {}
+    private record Ready(Sender sender, ResourcePaths paths, FileIO io) {}
 
     // What an application may supply. It stays the application's to close.
     @Nullable
@@ -49,6 +50,7 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     UnaryOperator<Transport> decorator = UnaryOperator.identity();
 
     private final CloseableGroup owned = new CloseableGroup();
+    private MetricsReporter reporter = LoggingMetricsReporter.instance();
     private @Nullable FileIO ownIo;
     private @Nullable Ready ready;
 
@@ -62,6 +64,10 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         properties.put(CatalogProperties.URI, connection.nodes.seeds().get(0).toString());
         // The catalog does nothing with reports, and sending them takes a thread and a request a commit.
         properties.put(RESTCatalogProperties.METRICS_REPORTING_ENABLED, "false");
+        // Iceberg keeps its reporter private, so it gets none, and ours is the only instance.
+        reporter = CatalogUtil.loadMetricsReporter(properties);
+        owned.addCloseable(reporter);
+        properties.remove(CatalogProperties.METRICS_REPORTER_IMPL);
         return properties;
     }
 
@@ -86,10 +92,8 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         owned.addCloseable(manager);
         AuthSession session = manager.catalogSession(new RestAdapter(anonymous), properties);
         owned.addCloseable(session);
-        MetricsReporter reporter = CatalogUtil.loadMetricsReporter(properties);
-        owned.addCloseable(reporter);
         FileIO io = sharedIo != null ? sharedIo : ownIo(properties);
-        ready = new Ready(anonymous.with(session), ResourcePaths.forCatalogProperties(properties), io, reporter);
+        ready = new Ready(anonymous.with(session), ResourcePaths.forCatalogProperties(properties), io);
     }
 
     Sender sender() {
@@ -100,9 +104,13 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         return ready().paths();
     }
 
+    MetricsReporter reporter() {
+        return reporter;
+    }
+
     WaybillTable table(String fullName, TableIdentifier name, Version held) {
         var remote = new RemoteTable(name, paths(), sender(), ready().io(), requireNonNull(connection).versions, held);
-        return new WaybillTable(remote, Commit::create, fullName, ready().reporter());
+        return new WaybillTable(remote, Commit::create, fullName, reporter);
     }
 
     @Override

@@ -36,6 +36,10 @@ public record Call(
         return new Call(method, path, all, body, table);
     }
 
+    public Call rebasing(boolean allowed) {
+        return with(Map.of(Headers.REBASE, Boolean.toString(allowed)));
+    }
+
     /** Whether it changes the catalog. Every such call has a key, which is what makes resending safe. */
     public boolean isChange() {
         return headers.containsKey(Headers.KEY);

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Iceberg's own suites, run by its stock client against three nodes. They skip their five tests of tables and views
  * outside any namespace, for which the REST protocol has no path.
  */
-class ConformanceTest {
+public class ConformanceTest {
     /** The settings that the suites expect a client to have. */
     private static final Map<String, String> EXPECTED = Map.of(
             "table-default.default-key1", "catalog-default-key1",
@@ -134,10 +134,14 @@ class ConformanceTest {
         }
     }
 
+    protected RESTCatalog newCatalog() {
+        return new RESTCatalog();
+    }
+
     private RESTCatalog open(String name, Map<String, String> more) {
         Map<String, String> properties = new HashMap<>(cluster.clientProperties());
         properties.putAll(more);
-        RESTCatalog catalog = new RESTCatalog();
+        RESTCatalog catalog = newCatalog();
         catalog.initialize(name, properties);
         opened.add(catalog);
         return catalog;

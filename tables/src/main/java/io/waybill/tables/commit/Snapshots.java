@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
 public final class Snapshots {
+    private static final long MAX_LEAD_MILLIS = 2_000;
+
     private final Manifests manifests;
     private final ManifestMerger merger;
 
@@ -87,7 +89,7 @@ public final class Snapshots {
                 sent.id(),
                 parent == null ? null : parent.id(),
                 sequenceNumber,
-                Math.max(draft.nowMillis(), draft.base().loggedAtMillis()),
+                timeOf(draft),
                 Summaries.under(parent, sent, created, list.size() - created, replaced),
                 manifests.newLocation(table, "snap"),
                 table.metadata().currentSchemaId(),
@@ -119,6 +121,15 @@ public final class Snapshots {
 
     static long sourceOf(String sent) {
         return Hashing.murmur3_128().hashString(sent, UTF_8).asLong();
+    }
+
+    /**
+     * Later than the snapshot before, since time travel and expiry tell snapshots apart by time, and the ledger's trails
+     * a writer's. Past 1,000 commits a second they share a millisecond, so as not to run into the future.
+     */
+    private static long timeOf(Draft draft) {
+        long last = draft.base().loggedAtMillis();
+        return Math.max(draft.nowMillis(), last < draft.nowMillis() + MAX_LEAD_MILLIS ? last + 1 : last);
     }
 
     /** Gives a range of row ids to each data manifest that has none, and returns how many that took. */
