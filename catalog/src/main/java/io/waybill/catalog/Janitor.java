@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
@@ -21,7 +20,6 @@ import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Garbage;
-import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.RowKind;
@@ -114,12 +112,13 @@ final class Janitor {
                 due = pipeline.maintain(tableId, expiry) != null && expiry.hasMore();
             }
         }
-        Head head = requireNonNull(pipeline.committed(tableId)).head();
-        if (head.file() == null && head.filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
-            head = requireNonNull(pipeline.filed(tableId)).head();
+        table = pipeline.committed(tableId);
+        if (table != null && table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
+            table = pipeline.filed(tableId);
         }
-        if (head.file() != null && !expiring) {
-            propose(List.of(head.isCurrent(tableId)), List.of(new Edit.Delete(Changed.key(tableId))));
+        // It is null if another job has erased it meanwhile.
+        if (table != null && table.head().file() != null && !expiring) {
+            propose(List.of(table.head().isCurrent(tableId)), List.of(new Edit.Delete(Changed.key(tableId))));
         }
     }
 

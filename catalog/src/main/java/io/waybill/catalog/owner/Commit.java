@@ -9,6 +9,6 @@ import java.util.List;
  *
  * @param client whose turns it takes
  * @param sharedFiles files that the changes write for all attempts
- * @param aged it has no key and is too old to rule out an earlier copy, so a conflict must not say that it never landed
+ * @param aged it has no key and is too old to rule out an earlier copy, so a refusal must not say that it never landed
  */
 public record Commit(Ticket ticket, String client, List<TableChange> changes, Uploads sharedFiles, boolean aged) {}

@@ -89,11 +89,15 @@ final class Lane {
         }
     }
 
-    /** The first queued step that gives the table a metadata file. */
-    synchronized @Nullable Link nextWithFile() {
+    /**
+     * The first queued step that gives the table a metadata file after a version. The queue may still hold older ones:
+     * a step leaves it only once its thread has heard the verdict, and another node may have committed since.
+     */
+    synchronized @Nullable Link nextWithFile(long afterVersion) {
         return undecided.stream()
-                .filter(link ->
-                        link.edits != null && requireNonNull(link.table).head().file() != null)
+                .filter(link -> link.edits != null
+                        && requireNonNull(link.table).head().file() != null
+                        && link.table.head().version() > afterVersion)
                 .findFirst()
                 .orElse(null);
     }

@@ -95,12 +95,15 @@ public final class Pipeline {
             Supplier<@Nullable TableState> outcome;
             lane.building.lock();
             try {
-                // Loads that arrive together share one file, and a standard commit's file serves them too.
-                Lane.Link link = lane.nextWithFile();
-                TableState current = requireNonNull(lane.committed());
+                TableState current = lane.committed();
+                if (current == null) {
+                    throw new UnavailableException("The table has just been erased");
+                }
                 if (current.head().file() != null) {
                     return current;
                 }
+                // Loads that arrive together share one file, and a standard commit's file serves them too.
+                Lane.Link link = lane.nextWithFile(current.head().version());
                 outcome = link != null
                         ? () -> link.step().awaitDecision() ? link.table() : null
                         : enqueue(lane, (_, _) -> {});
@@ -180,8 +183,9 @@ public final class Pipeline {
         return Change.allOrNone(adding, target -> target.landedBefore(drafts.get(target.lane()), ledger.rows()));
     }
 
+    /** Clients delete their files at a 400 or 404 too, and an earlier copy may be in a table with another name by now. */
     private static Refusal inDoubt(Refusal refusal) {
-        return refusal.problem() != Problem.CONFLICT
+        return refusal.problem().status() >= Problem.TOO_LARGE.status()
                 ? refusal
                 : new Refusal(
                         Problem.KEY_EXPIRED,

@@ -1,6 +1,5 @@
 package io.waybill.tables.commit;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.ledger.Packer;
@@ -140,12 +139,15 @@ public final class Expiry implements Change {
         Set<Long> gone = expired.stream().map(SnapshotInfo::id).collect(Collectors.toSet());
         long oldestKept = draft.list(ListKind.SNAPSHOTS).stream()
                 .filter(entry -> !gone.contains(entry.snapshotId()))
-                .mapToLong(entry ->
-                        requireNonNull(table.landed(entry.snapshotId())).serial())
+                .map(entry -> table.landed(entry.snapshotId()))
+                .mapToLong(landed -> landed == null ? 0 : landed.serial())
                 .findFirst()
                 .orElse(0);
         for (SnapshotInfo snapshot : expired) {
-            Lineage.Landed landed = requireNonNull(table.landed(snapshot.id()));
+            Lineage.Landed landed = table.landed(snapshot.id());
+            if (landed == null) {
+                return; // Another node has expired it since this draft's base, so the draft cannot land.
+            }
             // A registered table's files may also belong to the table that it was copied from.
             if (Manifests.isCatalogs(snapshot.manifestList())
                     && landed.source() != Snapshots.sourceOf(snapshot.manifestList())) {
