@@ -15,5 +15,22 @@
       <groupId>io.waybill</groupId>
       <artifactId>waybill-tables</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The simulation schedules virtual threads itself, and those of a killed node never end. -->
+          <argLine>${argLine} --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

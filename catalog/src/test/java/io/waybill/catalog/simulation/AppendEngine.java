@@ -1,0 +1,74 @@
+package io.waybill.catalog.simulation;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.simulation.Intent.Assertion;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+
+/** A user of the append endpoint, which now and then restarts, forgets its key, and repeats its last commit. */
+final class AppendEngine {
+    private final Scheduler scheduler;
+    private final Lake lake;
+    private final Session session;
+    private final String writer;
+    private long sequence;
+
+    AppendEngine(World world, Session session, String writer) {
+        this.scheduler = world.scheduler;
+        this.lake = world.lake;
+        this.session = session;
+        this.writer = writer;
+    }
+
+    void append(Version base) {
+        DataFile file = lake.writeNewRow();
+        Assertion assertion = scheduler.pick(List.of(Assertion.values()));
+        Attempt attempt = attempt(new Attempt.Goal(), base, Client.pickBranch(base, scheduler), assertion, file, null);
+        if (Attempt.causesCleanUp(session.resolve(attempt).status())) {
+            lake.io.deleteFile(file.location());
+        }
+    }
+
+    /** Only the file's path tells that this is a repeat. It may land again if the rows were deleted meanwhile. */
+    void appendOneFileTwice(Version base) {
+        DataFile file = lake.writeNewRow();
+        String branch = Client.pickBranch(base, scheduler);
+        sendOrAbandon(attempt(new Attempt.Goal(), base, branch, Assertion.NOTHING, file, null));
+        session.resolve(attempt(new Attempt.Goal(), base, branch, Assertion.NOTHING, file, null));
+    }
+
+    /** Only the writer's sequence number tells that this is a repeat. */
+    void appendOneBatchTwice(Version base) {
+        Attempt.Goal goal = new Attempt.Goal();
+        DataFile file = lake.writeNewRow();
+        DataFile copy = lake.write(lake.rowsIn(List.of(file.location())));
+        String branch = Client.pickBranch(base, scheduler);
+        sendOrAbandon(attempt(goal, base, branch, Assertion.NOTHING, file, ++sequence));
+        session.resolve(attempt(goal, base, branch, Assertion.NOTHING, copy, sequence));
+    }
+
+    private void sendOrAbandon(Attempt attempt) {
+        if (scheduler.chance(0.5)) {
+            session.resolve(attempt);
+        } else {
+            session.abandon(attempt);
+        }
+    }
+
+    private Attempt attempt(
+            Attempt.Goal goal, Version base, String branch, Assertion assertion, DataFile file, Long batch) {
+        ObjectNode body = Commits.append(base, branch, file, session.nextNumber());
+        if (assertion != Assertion.NOTHING) {
+            body.put("base-snapshot-id", base.headId(branch));
+        }
+        if (batch != null) {
+            body.putObject("writer").put("name", writer).put("sequence", batch);
+        }
+        Boolean rebase = assertion == Assertion.AT_BASE ? Boolean.FALSE : null;
+        return session.attempt(
+                goal,
+                Requests.of(Operation.APPEND, base.name(), body.toString(), session.caller(true, rebase)),
+                List.of(new Intent.Write(base, branch, assertion, List.of(file.location()), List.of())));
+    }
+}

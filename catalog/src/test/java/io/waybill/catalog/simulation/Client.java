@@ -1,0 +1,132 @@
+package io.waybill.catalog.simulation;
+
+import static org.apache.iceberg.DataOperations.APPEND;
+import static org.apache.iceberg.DataOperations.DELETE;
+import static org.apache.iceberg.DataOperations.OVERWRITE;
+import static org.apache.iceberg.DataOperations.REPLACE;
+
+import io.waybill.catalog.Operation;
+import io.waybill.tables.commit.Expiry;
+import io.waybill.tables.commit.StandardCommit;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.apache.iceberg.TableProperties;
+
+/** One worker, which does a random mix of everything to a few shared tables. */
+final class Client {
+    private static final List<String> BRANCHES = List.of("main", "side");
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final Session session;
+    private final List<Consumer<String>> actions = new ArrayList<>();
+
+    Client(World world, Session session, String name) {
+        this.world = world;
+        this.scheduler = world.scheduler;
+        this.session = session;
+        StockEngine stock = new StockEngine(world, session);
+        AppendEngine appender = new AppendEngine(world, session, name);
+        offer(10, table -> stock.write(List.of(table), APPEND));
+        offer(4, table -> stock.write(List.of(table), REPLACE));
+        offer(3, table -> stock.write(List.of(table), scheduler.pick(List.of(OVERWRITE, DELETE))));
+        offer(4, table -> stock.write(List.of(table, otherThan(table)), scheduler.pick(List.of(APPEND, REPLACE))));
+        offer(10, loaded(appender::append));
+        offer(2, loaded(appender::appendOneFileTwice));
+        offer(2, loaded(appender::appendOneBatchTwice));
+        offer(2, loaded(this::moveBranch));
+        offer(
+                1,
+                loaded(base -> change(
+                        Operation.COMMIT_TABLE, base.name(), Commits.addingColumn(base), new Intent.AddColumn(base))));
+        offer(1, this::renameOrDrop);
+        offer(3, table -> session.load(table, Operation.LOAD_TABLE));
+        offer(8, _ -> retryLate());
+    }
+
+    static String pickBranch(Version table, Scheduler scheduler) {
+        return table.headId("side") == null ? "main" : scheduler.pick(BRANCHES);
+    }
+
+    void act() {
+        world.outside.sleep(scheduler.delay(5));
+        // The first table is the hot one.
+        scheduler.pick(actions).accept(scheduler.chance(0.5) ? World.NAMES.getFirst() : scheduler.pick(World.NAMES));
+    }
+
+    void create(String name) {
+        Map<String, String> properties = new TreeMap<>();
+        properties.put(StandardCommit.REBASE_ENABLED, "" + scheduler.chance(0.5));
+        properties.put(Expiry.ENABLED, "" + scheduler.chance(0.6));
+        properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, scheduler.pick(List.of("50", "3600000")));
+        properties.put(TableProperties.MANIFEST_MIN_MERGE_COUNT, scheduler.pick(List.of("2", "4", "100")));
+        change(Operation.CREATE_TABLE, name, Commits.create(name, properties), new Intent.Create(name));
+    }
+
+    /** Sends an old request again, or asks what became of its key. */
+    void retryLate() {
+        Attempt attempt = session.anyAttempt();
+        if (attempt.key() != null && scheduler.chance(0.3)) {
+            session.lookUp(attempt);
+        } else {
+            session.resolve(attempt);
+        }
+    }
+
+    /** Each client leaves out some actions, so that seeds differ in kind and not only in timing. */
+    private void offer(int weight, Consumer<String> action) {
+        if (actions.isEmpty() || scheduler.chance(0.8)) {
+            actions.addAll(Collections.nCopies(weight, action));
+        }
+    }
+
+    private Consumer<String> loaded(Consumer<Version> action) {
+        return name -> {
+            Version table = session.load(name, Operation.LOAD_CHANGES);
+            if (table != null) {
+                action.accept(table);
+            } else if (scheduler.chance(0.3)) {
+                change(Operation.UNDROP_TABLE, name, "", new Intent.Undrop(name));
+            } else if (!name.equals(World.NAMES.getLast())) {
+                create(name);
+            }
+        };
+    }
+
+    private void moveBranch(Version base) {
+        if (base.headId("main") != null) {
+            String branch = scheduler.pick(BRANCHES);
+            long target = scheduler.pick(base.metadata().snapshots()).snapshotId();
+            change(
+                    Operation.COMMIT_TABLE,
+                    base.name(),
+                    Commits.movingBranch(base, branch, target),
+                    new Intent.MoveBranch(base, branch, target));
+        }
+    }
+
+    private void renameOrDrop(String name) {
+        String other = otherThan(name);
+        if (scheduler.chance(0.4)) {
+            change(Operation.DROP_TABLE, name, "", new Intent.Drop(name));
+        } else {
+            change(Operation.RENAME_TABLE, "", Commits.rename(name, other), new Intent.Rename(name, other));
+        }
+    }
+
+    private void change(Operation operation, String name, Object body, Intent intent) {
+        session.resolve(session.attempt(
+                new Attempt.Goal(),
+                Requests.of(operation, name, body.toString(), session.caller(true, null)),
+                List.of(intent)));
+    }
+
+    private String otherThan(String name) {
+        return scheduler.pick(
+                World.NAMES.stream().filter(other -> !other.equals(name)).toList());
+    }
+}

@@ -1,0 +1,29 @@
+package io.waybill.catalog.simulation;
+
+import java.util.List;
+
+/** What a request asks of one table or name. A {@code base} is the version that its client had loaded. */
+sealed interface Intent {
+    /** What a write asserts about its branch. */
+    enum Assertion {
+        AT_BASE,
+        BASE_IS_ANCESTOR,
+        NOTHING
+    }
+
+    record Write(Version base, String branch, Assertion assertion, List<String> added, List<String> removed)
+            implements Intent {}
+
+    /** A rollback, or the start of a branch. */
+    record MoveBranch(Version base, String branch, long snapshotId) implements Intent {}
+
+    record AddColumn(Version base) implements Intent {}
+
+    record Create(String name) implements Intent {}
+
+    record Rename(String from, String to) implements Intent {}
+
+    record Drop(String name) implements Intent {}
+
+    record Undrop(String name) implements Intent {}
+}

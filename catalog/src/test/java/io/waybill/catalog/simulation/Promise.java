@@ -1,0 +1,38 @@
+package io.waybill.catalog.simulation;
+
+import com.google.errorprone.annotations.FormatMethod;
+
+/** What a run is checked against. */
+enum Promise {
+    /** An acknowledged change has landed, and nothing undoes it that was not asked to. */
+    SAVED,
+    AT_MOST_ONCE,
+    /** A retry gets the original outcome for 24 hours, and is refused after that. */
+    SAME_OUTCOME,
+    /** A request that got a status at which clients delete their files has not landed, and never does. */
+    REFUSAL_IS_FINAL,
+    /** A change lands whole, on the latest snapshot, with its requirements true, and changes just its own rows. */
+    LINEAR_HISTORY,
+    FRESH_READS,
+    NO_MISSING_FILE,
+    /** Nothing fails unexpectedly, and once the faults end every request is answered. */
+    PROGRESS;
+
+    static final class Broken extends AssertionError {
+        private static final long serialVersionUID = 1;
+
+        final Promise promise;
+
+        Broken(Promise promise, String detail) {
+            super(promise + " is broken: " + detail);
+            this.promise = promise;
+        }
+    }
+
+    @FormatMethod
+    void check(boolean holds, String detail, Object... values) {
+        if (!holds) {
+            throw new Broken(this, String.format(detail, values));
+        }
+    }
+}

@@ -1,0 +1,159 @@
+package io.waybill.catalog.simulation;
+
+import static io.waybill.catalog.simulation.Promise.FRESH_READS;
+import static io.waybill.catalog.simulation.Promise.PROGRESS;
+import static io.waybill.catalog.simulation.Promise.REFUSAL_IS_FINAL;
+import static io.waybill.catalog.simulation.Promise.SAME_OUTCOME;
+import static io.waybill.catalog.simulation.Promise.SAVED;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.simulation.Attempt.Answer;
+import io.waybill.protocol.Headers;
+import io.waybill.protocol.Problem;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Checks each reply against the truth as it leaves its node, whether or not a client ever gets it. */
+final class ReplyChecker {
+    static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
+
+    private final World world;
+    private final Truth truth;
+    private long knownMillis;
+
+    ReplyChecker(World world, Truth truth) {
+        this.world = world;
+        this.truth = truth;
+    }
+
+    /** Declares that every node's ledger has reached this time, for good. */
+    void allNodesKnow(long millis) {
+        knownMillis = millis;
+    }
+
+    /** @param sentAt the log's last index when the load was sent */
+    void loaded(String name, int sentAt, Reply reply) {
+        if (!isFinal(reply)) {
+            return;
+        }
+        List<Map<String, Version>> states = truth.since(sentAt);
+        if (reply.status() == 404) {
+            FRESH_READS.check(states.stream().anyMatch(state -> !state.containsKey(name)), "%s exists", name);
+            return;
+        }
+        FRESH_READS.check(reply.status() == 200, "a load of %s got %s", name, Json.of(reply));
+        JsonNode body = Json.of(reply);
+        JsonNode shown = body.get("metadata");
+        boolean named = states.stream()
+                .map(state -> state.get(name))
+                .anyMatch(
+                        table -> table != null && table.json().get("table-uuid").equals(shown.get("table-uuid")));
+        boolean current = states.stream()
+                .flatMap(state -> state.values().stream())
+                .anyMatch(table -> table.json().equals(shown));
+        // A load may write a metadata file for a table that was dropped meanwhile, a version that no name shows.
+        boolean filedAfterDrop = named && !current && wasDroppedAs(Version.of(name, body), states);
+        FRESH_READS.check(named && (current || filedAfterDrop), "%s was at no time since %s: %s", name, sentAt, shown);
+        checkMetadataFile(body);
+        world.coverage.add("load");
+    }
+
+    void answered(Attempt attempt, Reply reply) {
+        if (!isFinal(reply)) {
+            return;
+        }
+        JsonNode body = Json.of(reply);
+        Answer answer = new Answer(
+                reply.status(), body.at("/error/type").asText(), reply.headers().get(Headers.SNAPSHOT_ID));
+        world.scheduler.trace(
+                attempt + " gets " + answer + " " + body.at("/error/message").asText());
+        world.coverage.add("reply " + answer.status() + " " + answer.errorType());
+        if (answer.status() < 300) {
+            checkSuccess(attempt, answer, body);
+        }
+        REFUSAL_IS_FINAL.check(
+                !(attempt.hasLanded() && Attempt.causesCleanUp(answer.status())),
+                "%s had landed, and got %s",
+                attempt,
+                body);
+        boolean young = world.scheduler.millis() - attempt.madeAtMillis < DAY_MILLIS;
+        boolean expired = answer.errorType().equals(Problem.KEY_EXPIRED.type());
+        SAME_OUTCOME.check(!(young && expired), "%s expired early", attempt);
+        if (attempt.answer == null) {
+            attempt.answer = answer;
+            attempt.answeredAtMillis = world.scheduler.millis();
+        } else if (young || attempt.key() != null) {
+            world.coverage.add(young ? "retry within a day" : "retry after a day");
+            SAME_OUTCOME.check(
+                    expired || answer.equals(attempt.answer), "%s got %s, then %s", attempt, attempt.answer, body);
+            // A node that lags has an earlier time, and may still replay.
+            boolean overdue = knownMillis - attempt.answeredAtMillis >= DAY_MILLIS;
+            SAME_OUTCOME.check(expired || !overdue, "%s still gets %s after 24 hours", attempt, answer);
+        }
+    }
+
+    /** Takes what was known when the lookup was sent. */
+    void lookedUp(Attempt attempt, boolean hadLanded, boolean wasAnswered, Reply reply) {
+        if (!isFinal(reply)) {
+            return;
+        }
+        String outcome = Json.of(reply).path("outcome").asText();
+        world.coverage.add("lookup " + outcome);
+        boolean right = switch (outcome) {
+            case "committed" -> attempt.goal.landing != null;
+            case "refused" -> !attempt.hasLanded();
+            case "unseen" -> !hadLanded && !wasAnswered;
+            case "expired" -> world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
+            default -> false;
+        };
+        SAME_OUTCOME.check(right, "the key of %s was said to be %s", attempt, outcome);
+    }
+
+    private void checkSuccess(Attempt attempt, Answer answer, JsonNode body) {
+        Attempt.Landing landing = attempt.goal.landing;
+        SAVED.check(landing != null, "%s was acknowledged, but has not landed", attempt);
+        SAME_OUTCOME.check(
+                Objects.equals(answer.snapshotId(), Objects.toString(landing.snapshotId(), null)),
+                "%s landed as snapshot %s, and got %s",
+                attempt,
+                landing.snapshotId(),
+                answer);
+        if (attempt.request.operation() == Operation.COMMIT_TABLE) {
+            SAME_OUTCOME.check(
+                    landing.version().json().equals(body.get("metadata")), "%s got another version", attempt);
+            checkMetadataFile(body);
+        }
+    }
+
+    private static boolean wasDroppedAs(Version shown, List<Map<String, Version>> states) {
+        List<Version> versions = states.stream()
+                .map(state -> state.values().stream()
+                        .filter(table -> table.uuid().equals(shown.uuid()))
+                        .findFirst()
+                        .orElse(null))
+                .toList();
+        return IntStream.range(1, versions.size())
+                .anyMatch(i -> versions.get(i) == null
+                        && versions.get(i - 1) != null
+                        && versions.get(i - 1).essence().equals(shown.essence()));
+    }
+
+    private void checkMetadataFile(JsonNode body) {
+        if (body.has("metadata-location")) {
+            JsonNode file =
+                    Json.of(world.lake.read(body.get("metadata-location").asText()), true);
+            FRESH_READS.check(
+                    file.equals(body.get("metadata")), "%s differs from its reply", body.get("metadata-location"));
+        }
+    }
+
+    static boolean isFinal(Reply reply) {
+        PROGRESS.check(reply.status() != 500, "a node failed unexpectedly");
+        return reply.status() < 429;
+    }
+}

@@ -1,0 +1,131 @@
+package io.waybill.catalog.simulation;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.apache.iceberg.io.SeekableInputStream;
+
+/** One caller's access to the blob store. */
+final class SimulatedStorage implements FileIO {
+    private static final long serialVersionUID = 1;
+
+    private final Map<String, byte[]> blobs;
+    private final Runnable journey;
+    private final Consumer<String> onDelete;
+
+    /** @param journey runs on the way to the store and again on the way back, and may wait or throw */
+    SimulatedStorage(Map<String, byte[]> blobs, Runnable journey, Consumer<String> onDelete) {
+        this.blobs = blobs;
+        this.journey = journey;
+        this.onDelete = onDelete;
+    }
+
+    @Override
+    public InputFile newInputFile(String location) {
+        return new Blob(location);
+    }
+
+    @Override
+    public OutputFile newOutputFile(String location) {
+        return new Blob(location);
+    }
+
+    @Override
+    public void deleteFile(String location) {
+        call(() -> {
+            onDelete.accept(location);
+            return blobs.remove(location);
+        });
+    }
+
+    @Override
+    public Map<String, String> properties() {
+        return Map.of();
+    }
+
+    private byte[] call(Supplier<byte[]> effect) {
+        journey.run();
+        byte[] result = effect.get();
+        journey.run();
+        return result;
+    }
+
+    private final class Blob implements InputFile, OutputFile {
+        private final String location;
+
+        Blob(String location) {
+            this.location = location;
+        }
+
+        @Override
+        public String location() {
+            return location;
+        }
+
+        @Override
+        public boolean exists() {
+            return call(() -> blobs.get(location)) != null;
+        }
+
+        @Override
+        public long getLength() {
+            return fetch().length;
+        }
+
+        @Override
+        public SeekableInputStream newStream() {
+            return new InMemoryInputFile(location, fetch()).newStream();
+        }
+
+        @Override
+        public InputFile toInputFile() {
+            return this;
+        }
+
+        @Override
+        public PositionOutputStream create() {
+            return createOrOverwrite();
+        }
+
+        @Override
+        public PositionOutputStream createOrOverwrite() {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            return new PositionOutputStream() {
+                @Override
+                public long getPos() {
+                    return bytes.size();
+                }
+
+                @Override
+                public void write(int value) {
+                    bytes.write(value);
+                }
+
+                @Override
+                public void write(byte[] values, int offset, int length) {
+                    bytes.write(values, offset, length);
+                }
+
+                @Override
+                public void close() {
+                    call(() -> blobs.put(location, bytes.toByteArray()));
+                }
+            };
+        }
+
+        private byte[] fetch() {
+            byte[] bytes = call(() -> blobs.get(location));
+            if (bytes == null) {
+                throw new NotFoundException("No such file: %s", location);
+            }
+            return bytes;
+        }
+    }
+}

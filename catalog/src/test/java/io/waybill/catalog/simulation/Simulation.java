@@ -1,0 +1,117 @@
+package io.waybill.catalog.simulation;
+
+import com.google.common.collect.Multiset;
+import io.waybill.catalog.Operation;
+import io.waybill.ledger.Ledger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** One run: bursts of work under faults, with minutes, hours or a day between them. A broken promise ends it. */
+final class Simulation {
+    /** @param trace a hash of every request, log entry, reply and deletion, and of when each happened */
+    record Result(String trace, Multiset<String> coverage) {}
+
+    private static final int BURSTS = 3;
+    private static final int CLIENTS = 5;
+    private static final int ACTIONS = 5;
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final List<Duration> GAPS = List.of(
+            Duration.ofMinutes(4),
+            Duration.ofHours(2),
+            Duration.ofHours(13),
+            Duration.ofHours(24).minus(PATIENCE).minusSeconds(1),
+            Duration.ofHours(26));
+
+    private final World world;
+    private final Scheduler scheduler;
+    private final ReplyChecker checker;
+    private final Cluster cluster;
+    private final List<Client> clients;
+
+    private Simulation(long seed, UnaryOperator<Ledger> decorator) {
+        world = new World(seed);
+        scheduler = world.scheduler;
+        List<Attempt> attempts = new ArrayList<>();
+        checker = new ReplyChecker(world, new Truth(world, new LogChecker(world, attempts)));
+        cluster = new Cluster(world, decorator);
+        clients = IntStream.range(0, CLIENTS)
+                .mapToObj(n -> "client" + n)
+                .map(name -> new Client(world, new Session(world, cluster, checker, attempts, name), name))
+                .toList();
+    }
+
+    /** @param decorator wraps each node's ledger, to plant a bug */
+    static Result run(long seed, UnaryOperator<Ledger> decorator) {
+        return new Simulation(seed, decorator).run();
+    }
+
+    private Result run() {
+        scheduler.trace(world.weather.toString());
+        finish(start(clients.subList(0, 1), this::setUp));
+        for (int burst = 0; burst < BURSTS; burst++) {
+            burst();
+            scheduler.skip(scheduler.pick(GAPS));
+            world.log.tick();
+        }
+        long lastTick = scheduler.millis();
+        cluster.sweep();
+        idle();
+        checker.allNodesKnow(lastTick);
+        finish(start(clients, client -> IntStream.range(0, 2).forEach(_ -> client.retryLate())));
+        return new Result(scheduler.traceHash(), world.coverage);
+    }
+
+    private void setUp(Client client) {
+        String body = "{\"namespace\":[\"" + World.NAMESPACE + "\"]}";
+        cluster.send(Requests.of(Operation.CREATE_NAMESPACE, "", body, Requests.anonymous("set-up")), _ -> {})
+                .join();
+        World.NAMES.subList(0, 2).forEach(client::create);
+    }
+
+    private void burst() {
+        world.weather.setFaulty(true);
+        double strikeChance = scheduler.pick(List.of(0.0, 0.05, 0.3));
+        CompletableFuture<Void> work =
+                start(clients, client -> IntStream.range(0, ACTIONS).forEach(_ -> client.act()));
+        for (int round = 0; round < 40 && !scheduler.runUntil(work::isDone, scheduler.delay(40)); round++) {
+            if (scheduler.chance(strikeChance)) {
+                cluster.strike();
+            }
+            if (scheduler.chance(0.3)) {
+                cluster.sweep();
+            }
+        }
+        // Small faults go on for longer, while nodes come back.
+        scheduler.runUntil(work::isDone, Duration.ofSeconds(10));
+        world.weather.setFaulty(false);
+        finish(work);
+        idle();
+    }
+
+    private CompletableFuture<Void> start(List<Client> some, Consumer<Client> work) {
+        return CompletableFuture.allOf(some.stream()
+                .map(client -> {
+                    CompletableFuture<Void> done = new CompletableFuture<>();
+                    world.outside.execute(() -> {
+                        work.accept(client);
+                        done.complete(null);
+                    });
+                    return done;
+                })
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private void finish(CompletableFuture<Void> work) {
+        Promise.PROGRESS.check(scheduler.runUntil(work::isDone, PATIENCE), "clients are stuck, with no fault left");
+    }
+
+    /** Lets every node come back, and every request that nobody waits for any more come to its end. */
+    private void idle() {
+        scheduler.runUntil(() -> false, PATIENCE);
+    }
+}

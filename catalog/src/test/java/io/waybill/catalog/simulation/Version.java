@@ -1,0 +1,42 @@
+package io.waybill.catalog.simulation;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/** A table under a name, as a reply showed it and as Iceberg's parser understands that. */
+record Version(String name, JsonNode json, TableMetadata metadata) {
+    /** The part of a table that only a client's request may change. */
+    record Essence(String uuid, int schemaId, Map<String, Long> heads) {
+        Essence withHead(String branch, long snapshotId) {
+            Map<String, Long> moved = new TreeMap<>(heads);
+            moved.put(branch, snapshotId);
+            return new Essence(uuid, schemaId, moved);
+        }
+    }
+
+    static Version of(String name, JsonNode reply) {
+        return new Version(name, reply.get("metadata"), TableMetadataParser.fromJson(reply.get("metadata")));
+    }
+
+    String uuid() {
+        return metadata.uuid();
+    }
+
+    Long headId(String branch) {
+        return metadata.ref(branch) == null ? null : metadata.ref(branch).snapshotId();
+    }
+
+    Snapshot head(String branch) {
+        return metadata.ref(branch) == null ? null : metadata.snapshot(headId(branch));
+    }
+
+    Essence essence() {
+        Map<String, Long> heads = new TreeMap<>();
+        metadata.refs().forEach((branch, ref) -> heads.put(branch, ref.snapshotId()));
+        return new Essence(uuid(), metadata.currentSchemaId(), heads);
+    }
+}

@@ -1,0 +1,32 @@
+package io.waybill.catalog.simulation;
+
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
+import java.util.List;
+
+/** What all the parts of one run share. */
+final class World {
+    static final String WAREHOUSE = "s3://warehouse";
+    static final String NAMESPACE = "freight";
+
+    /** One more name than there are tables at first, for renames. */
+    static final List<String> NAMES = List.of("a", "b", "c");
+
+    final Scheduler scheduler;
+    final Weather weather;
+    final SimulatedLog log;
+    final Lake lake = new Lake();
+
+    /** Clients, the network and the log, none of which is ever killed. */
+    final Scheduler.Machine outside;
+
+    /** What happened how often, to show that a run that passed was not an empty one. */
+    final Multiset<String> coverage = TreeMultiset.create();
+
+    World(long seed) {
+        scheduler = new Scheduler(seed);
+        weather = new Weather(scheduler);
+        log = new SimulatedLog(scheduler);
+        outside = scheduler.new Machine();
+    }
+}
