@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;

@@ -6,6 +6,7 @@ import static org.apache.iceberg.DataOperations.OVERWRITE;
 import static org.apache.iceberg.DataOperations.REPLACE;
 
 import io.waybill.catalog.Operation;
+import io.waybill.catalog.Request;
 import io.waybill.tables.commit.Expiry;
 import io.waybill.tables.commit.StandardCommit;
 import java.util.ArrayList;
@@ -112,7 +113,11 @@ final class Client {
     private void renameOrDrop(String name) {
         String other = otherThan(name);
         if (scheduler.chance(0.4)) {
-            change(Operation.DROP_TABLE, name, "", new Intent.Drop(name));
+            Request drop = Requests.of(Operation.DROP_TABLE, name, "", session.caller(true, null));
+            session.resolve(session.attempt(
+                    new Attempt.Goal(),
+                    scheduler.chance(0.5) ? drop : Requests.purging(drop),
+                    List.of(new Intent.Drop(name))));
         } else {
             change(Operation.RENAME_TABLE, "", Commits.rename(name, other), new Intent.Rename(name, other));
         }

@@ -24,6 +24,16 @@ final class Requests {
         return new Request(operation, Namespace.of(World.NAMESPACE), name, Map.of(), body.getBytes(UTF_8), caller);
     }
 
+    static Request purging(Request drop) {
+        return new Request(
+                drop.operation(),
+                drop.namespace(),
+                drop.name(),
+                Map.of("purgeRequested", "true"),
+                drop.body(),
+                drop.caller());
+    }
+
     /** The request as a node receives it: each copy gets a spare key of its own. */
     static Request received(Request request, UUID spareKey) {
         Caller sender = request.caller();

@@ -3,7 +3,6 @@ package io.waybill.catalog.simulation;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.Platform;
-import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
@@ -12,8 +11,6 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -26,14 +23,12 @@ final class Scheduler {
     private static final long EPOCH_MILLIS =
             Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
     private static final boolean VERBOSE = Boolean.getBoolean("simulation.trace");
-    private static final String THREAD_NAME = "simulated";
 
     private record Event(long atNanos, long order, Machine machine, Runnable task) {}
 
     final Random random;
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNanos).thenComparingLong(Event::order));
-    private final Thread carrier = Thread.currentThread();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
     private final Hasher trace = Hashing.murmur3_128().newHasher();
     private long nowNanos;
@@ -97,16 +92,12 @@ final class Scheduler {
 
     /** Threads and timers that are killed or frozen together. */
     final class Machine implements Platform {
-        private final ThreadFactory threads = virtualThreads(this::resume)
-                .name(THREAD_NAME)
-                .uncaughtExceptionHandler((_, e) -> failure.compareAndSet(null, e))
-                .factory();
         private boolean killed;
         private long frozenUntilNanos;
 
         @Override
         public void execute(Runnable task) {
-            threads.newThread(task).start();
+            SteppedThread.start(task, step -> schedule(delay(0.05), step), e -> failure.compareAndSet(null, e));
         }
 
         @Override
@@ -144,33 +135,12 @@ final class Scheduler {
             frozenUntilNanos = nowNanos + time.toNanos();
         }
 
-        private void resume(Runnable continuation) {
-            Thread waker = Thread.currentThread();
-            if (waker == carrier || waker.getName().equals(THREAD_NAME)) {
-                schedule(delay(0.05), continuation);
-            } else {
-                failure.compareAndSet(
-                        null, new IllegalStateException(waker + " woke a thread, so this run would not replay"));
-            }
-        }
-
         private void run(Runnable task) {
             if (nowNanos < frozenUntilNanos) {
                 schedule(delay(0.05).plusNanos(frozenUntilNanos - nowNanos), task);
             } else if (!killed) {
                 task.run();
             }
-        }
-    }
-
-    /** The JDK has no public way to choose a scheduler. This one needs {@code --add-opens java.base/java.lang}. */
-    private static Thread.Builder virtualThreads(Executor scheduler) {
-        try {
-            Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
-            constructor.setAccessible(true);
-            return (Thread.Builder) constructor.newInstance(scheduler);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This JDK cannot run virtual threads on another scheduler", e);
         }
     }
 }

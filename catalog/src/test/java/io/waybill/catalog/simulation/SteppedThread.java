@@ -1,0 +1,74 @@
+package io.waybill.catalog.simulation;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import java.lang.reflect.Constructor;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+
+/** A virtual thread that runs only when it is told to, in steps that each end where it waits for another thread. */
+final class SteppedThread {
+    private final Executor scheduler;
+    private final Thread thread;
+    private final BlockingQueue<Runnable> resumptions = new LinkedBlockingQueue<>();
+    private volatile boolean stepping;
+
+    private SteppedThread(Runnable task, Executor scheduler, Consumer<Throwable> onFailure) {
+        this.scheduler = scheduler;
+        this.thread = virtualThreadsOn(this::wake)
+                .uncaughtExceptionHandler((_, e) -> onFailure.accept(e))
+                .unstarted(task);
+    }
+
+    /** @param scheduler is given each step once the thread is ready for it */
+    static void start(Runnable task, Executor scheduler, Consumer<Throwable> onFailure) {
+        new SteppedThread(task, scheduler, onFailure).thread.start();
+    }
+
+    private void wake(Runnable continuation) {
+        if (stepping) {
+            resumptions.add(continuation);
+        } else {
+            scheduler.execute(() -> step(continuation));
+        }
+    }
+
+    /**
+     * A thread also stops at a monitor that one of the JVM's own threads holds, such as the cleaner's. That happens by
+     * the real clock, so it must not end the step.
+     */
+    private void step(Runnable continuation) {
+        stepping = true;
+        continuation.run();
+        while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
+            nextResumption().run();
+        }
+        stepping = false;
+    }
+
+    private Runnable nextResumption() {
+        try {
+            Runnable continuation = resumptions.poll(1, MINUTES);
+            if (continuation == null) {
+                throw new IllegalStateException("A thread waits for a monitor that another holds while it is blocked");
+            }
+            return continuation;
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        }
+    }
+
+    /** The JDK has no public way to choose a scheduler. This one needs {@code --add-opens java.base/java.lang}. */
+    private static Thread.Builder virtualThreadsOn(Executor scheduler) {
+        try {
+            Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
+            constructor.setAccessible(true);
+            return (Thread.Builder) constructor.newInstance(scheduler);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError("This JDK cannot run virtual threads on another scheduler", e);
+        }
+    }
+}
