@@ -13,11 +13,15 @@
   <dependencies>
     <dependency>
       <groupId>io.waybill</groupId>
-      <artifactId>waybill-cli</artifactId>
+      <artifactId>waybill-harness</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.waybill</groupId>
-      <artifactId>waybill-client</artifactId>
+      <artifactId>waybill-harness</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>io.waybill</groupId>
@@ -49,9 +53,10 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <argLine>${argLine} -Djdk.net.hosts.file=src/test/resources/hosts -Dvertx.disableDnsResolver=true</argLine>
+          <!-- As in the other modules, the checkout is then the parent directory. -->
+          <workingDirectory>${project.basedir}/..</workingDirectory>
+          <argLine>${argLine} -Djdk.net.hosts.file=suite/src/test/resources/hosts -Dvertx.disableDnsResolver=true</argLine>
           <systemPropertyVariables>
-            <waybill.root>${project.basedir}/../..</waybill.root>
             <waybill.version>${project.version}</waybill.version>
           </systemPropertyVariables>
         </configuration>

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
+import io.waybill.cli.NodeClient;
 import io.waybill.engines.Site.Backend;
+import io.waybill.harness.demo.LossyProxy;
+import io.waybill.harness.operations.HaProxy;
+import io.waybill.protocol.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -17,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -25,8 +32,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Five writers in four engines share a table with default settings. The leader is killed, and so are both streaming
- * jobs, which then resume. No statement may fail, and every engine must see every row exactly once.
+ * Five writers in four engines share a table, the stock clients through a balancer that loses replies. The leader is
+ * killed, and so are both streaming jobs, which then resume. No statement may fail, and every engine must see every row
+ * exactly once.
  */
 @Execution(ExecutionMode.CONCURRENT)
 class AllEnginesTest {
@@ -55,12 +63,22 @@ class AllEnginesTest {
         }
     }
 
-    @ParameterizedTest(name = "{0}, streams on {1}, batches on {2}")
-    @CsvSource({"BLOB_SERVICE, WAYBILL, STOCK", "MINIO, STOCK, WAYBILL"})
-    void everyRowLandsExactlyOnce(Backend backend, Client streams, Client batches) throws IOException {
-        Site site = Site.start(backend);
-        started.add(site.cluster());
-        CompletableFuture<Engine> startingTrino = start(() -> Engine.trino(site));
+    @ParameterizedTest(name = "{0}, streams on {1}, batches on {2}, rebase property {3}")
+    @CsvSource({
+        "BLOB_SERVICE, WAYBILL, STOCK, false",
+        "MINIO, STOCK, WAYBILL, false",
+        "BLOB_SERVICE, STOCK, STOCK, true"
+    })
+    void everyRowLandsExactlyOnce(Backend backend, Client streams, Client batches, boolean rebase) throws IOException {
+        Site direct = Site.start(backend);
+        LocalCluster cluster = direct.cluster();
+        LossyProxy balancer = new LossyProxy(0, cluster.uris());
+        started.addAll(List.of(cluster, balancer));
+        Site site = direct.withStockClientsAt(balancer.uri());
+        // Trino's Iceberg 1.11 sends keys but never resends, so it gets the HAProxy that the manual prescribes.
+        HaProxy resender = new HaProxy(cluster.ports().spare(0), Collections.nCopies(3, balancer.uri()), cluster.dir());
+        started.add(resender);
+        CompletableFuture<Engine> startingTrino = start(() -> Engine.trino(direct.withStockClientsAt(resender.uri())));
         CompletableFuture<Engine> startingSpark = start(() -> Engine.spark(site, batches));
         // A second of each is made ready, so that the restart comes while the cluster is still recovering.
         List<CompletableFuture<Engine>> flinks =
@@ -70,7 +88,7 @@ class AllEnginesTest {
         Engine python = start(() -> Engine.python(site, Client.WAYBILL)).join();
         Engine spark = startingSpark.join();
         Engine trino = startingTrino.join();
-        spark.run("CREATE NAMESPACE freight");
+        spark.run("CREATE NAMESPACE freight WITH PROPERTIES ('waybill.rebase.enabled' = '%s')".formatted(rebase));
         spark.run("CREATE TABLE %s (engine string, id bigint) USING iceberg".formatted(TABLE));
         spark.run("CREATE TABLE %s (engine string, id bigint) USING iceberg".formatted(FEED));
         python.run("import pyarrow as pa; table = catalog.load_table('freight.scans')");
@@ -87,9 +105,7 @@ class AllEnginesTest {
         awaitMoreRows(python, "flink");
 
         assertThat(interrupted).isNotDone();
-        LocalService leader = site.cluster().leader();
-        assertThat(leader.uri()).as("the stock clients' only node").isNotEqualTo(site.stockUri());
-        leader.kill();
+        LocalService leader = killLeaderAndOwner(cluster);
         flinks.get(0).join().close();
         streamers.get(0).join().close();
         Engine flink = flinks.get(1).join();
@@ -106,12 +122,27 @@ class AllEnginesTest {
         List<String> expected = acknowledged.entrySet().stream()
                 .map(rows -> rows.getKey() + "|" + rows.getValue() + "|" + rows.getValue())
                 .toList();
-        System.out.println("Rows by writer, all and distinct: " + expected);
+        System.out.printf(
+                "Rows by writer: %s. Replies lost: %d.%n",
+                acknowledged, balancer.lostReplies().size());
+        assertThat(balancer.lostReplies()).isNotEmpty();
         spark.run("REFRESH TABLE " + TABLE);
         assertThat(spark.run(COUNTS)).as("Spark").containsExactlyInAnyOrderElementsOf(expected);
         assertThat(flink.run(COUNTS)).as("Flink").containsExactlyInAnyOrderElementsOf(expected);
         assertThat(trino.run(COUNTS)).as("Trino").containsExactlyInAnyOrderElementsOf(expected);
         assertThat(countInPython(python)).as("Python").containsExactlyInAnyOrderElementsOf(expected);
+    }
+
+    /** Makes one node both, and freezes it first so that it dies with commits in flight. */
+    private static LocalService killLeaderAndOwner(LocalCluster cluster) {
+        List<String> ids = cluster.nodes().stream().map(LocalService::id).toList();
+        String owner = Ownership.ownerOf(TableIdentifier.of("freight", "scans"), ids);
+        new NodeClient(cluster.uris(), Duration.ofMinutes(1)).post("/v1/admin/leader", Map.of("id", owner));
+        LocalService leader = cluster.leader();
+        leader.pause();
+        Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_INSERTS);
+        leader.kill();
+        return leader;
     }
 
     private void keepWriting(String name, Engine engine, IntFunction<String> insert) {

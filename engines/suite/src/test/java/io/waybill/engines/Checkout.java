@@ -9,7 +9,7 @@ public final class Checkout {
     private Checkout() {}
 
     static Path file(String path) {
-        return Path.of(System.getProperty("waybill.root")).resolve(path).normalize();
+        return Path.of("..", path).toAbsolutePath().normalize();
     }
 
     static Path clientJar() {

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
-import io.waybill.cli.LocalService;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -38,14 +37,14 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
                 : Map.of();
         minio.forEach((key, value) -> plan.config("storage." + key, value).config("client." + key, value));
         LocalCluster cluster = plan.config("warehouse", Minio.WAREHOUSE).start();
-        LocalService leader = cluster.leader();
-        // A stock client knows one address, so it gets a node that the tests will not kill.
-        URI follower = cluster.nodes().stream()
-                .filter(node -> !node.equals(leader))
-                .findFirst()
-                .orElseThrow()
-                .uri();
-        return new Site(cluster, minio.isEmpty() ? cluster.storageProperties() : minio, follower);
+        return new Site(
+                cluster,
+                minio.isEmpty() ? cluster.storageProperties() : minio,
+                cluster.uris().getFirst());
+    }
+
+    Site withStockClientsAt(URI address) {
+        return new Site(cluster, storage, address);
     }
 
     /** The manual's snippet for an engine and client, pointed at this site. */

@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A bad load balancer. It spreads requests over the nodes, and hangs up on some commits after they have landed. */
-final class LossyProxy implements AutoCloseable {
+public final class LossyProxy implements AutoCloseable {
     static final int LOSES_ONE_IN = 10;
     private static final Set<String> PER_CONNECTION =
             Set.of("connection", "content-length", "expect", "host", "transfer-encoding", "upgrade");
@@ -36,7 +36,7 @@ final class LossyProxy implements AutoCloseable {
     private final AtomicInteger commits = new AtomicInteger();
     private final Queue<HttpResponse<byte[]>> lost = new ConcurrentLinkedQueue<>();
 
-    LossyProxy(int port, List<URI> nodes) throws IOException {
+    public LossyProxy(int port, List<URI> nodes) throws IOException {
         this.nodes = nodes;
         System.setProperty("sun.net.httpserver.nodelay", "true");
         server = HttpServer.create(
@@ -45,12 +45,12 @@ final class LossyProxy implements AutoCloseable {
         server.start();
     }
 
-    URI uri() {
+    public URI uri() {
         return URI.create("http://" + Ports.HOST + ":" + server.getAddress().getPort());
     }
 
     /** The successes that their clients never heard of. */
-    List<HttpResponse<byte[]>> lostReplies() {
+    public List<HttpResponse<byte[]>> lostReplies() {
         return List.copyOf(lost);
     }
 

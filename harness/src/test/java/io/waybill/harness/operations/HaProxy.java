@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 
 /** HAProxy with the configuration that we ship. */
-final class HaProxy implements AutoCloseable {
+public final class HaProxy implements AutoCloseable {
     private final URI uri;
     private final Process process;
 
@@ -20,7 +20,7 @@ final class HaProxy implements AutoCloseable {
         this(cluster.ports().spare(0), cluster.uris(), cluster.dir());
     }
 
-    HaProxy(int port, List<URI> nodes, Path dir) throws IOException {
+    public HaProxy(int port, List<URI> nodes, Path dir) throws IOException {
         uri = URI.create("http://127.0.0.1:" + port);
         ProcessBuilder builder = new ProcessBuilder(
                         Operator.program("haproxy").toString(), "-db", "-f", Operator.CHECKOUT + "/deploy/haproxy.cfg")
@@ -35,7 +35,7 @@ final class HaProxy implements AutoCloseable {
                 .until(() -> new NodeClient(List.of(uri), Duration.ofSeconds(5)).get("/livez") != null);
     }
 
-    URI uri() {
+    public URI uri() {
         return uri;
     }
 

@@ -14,6 +14,7 @@ import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.regions.PartitionMetadata;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.DefaultAwsRegionProviderChain;
 
@@ -81,9 +82,7 @@ record S3Settings(
     private static List<URI> endpoints(Map<String, String> properties, String region) {
         String listed = properties.getOrDefault("s3.shards", properties.get("s3.endpoint"));
         if (listed == null) {
-            String domain = Region.of(region).metadata() == null
-                    ? "amazonaws.com"
-                    : Region.of(region).metadata().domain();
+            String domain = PartitionMetadata.of(Region.of(region)).dnsSuffix();
             return List.of(URI.create("https://s3.%s.%s".formatted(region, domain)));
         }
         return Splitter.on(',')
