@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.protocol.Headers;
 import io.waybill.tables.files.Parallel;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
@@ -49,6 +52,37 @@ class ContentionTest {
         });
 
         assertThat(catalog.load("t").snapshots()).hasSize(48);
+    }
+
+    @Test
+    void aStrictWriterIsNotStarvedByThreadsThatShareItsClient() {
+        catalog.create("t", Map.of());
+        AtomicBoolean done = new AtomicBoolean();
+        DataFile strict = catalog.newFile(1);
+
+        parallel.forEach(IntStream.range(0, 4).boxed().toList(), thread -> {
+            while (thread > 0 && !done.get()) {
+                catalog.owner.handle(
+                        catalog.request(Operation.LOAD_CHANGES, "t", "", catalog.caller("shared", null, null)));
+                String body = TestCatalog.appendOf(catalog.newFile(0)).toString();
+                catalog.owner.handle(
+                        catalog.request(Operation.APPEND, "t", body, catalog.caller("shared", null, null)));
+                Platform.system().after(Duration.ofMillis(5)).join();
+            }
+            if (thread == 0) {
+                try {
+                    catalog.table("t", "shared")
+                            .newFastAppend()
+                            .appendFile(strict)
+                            .commit();
+                } finally {
+                    done.set(true);
+                }
+            }
+        });
+
+        assertThat(catalog.table("t", "reader").newScan().planFiles())
+                .anyMatch(task -> task.file().location().equals(strict.location()));
     }
 
     @Test

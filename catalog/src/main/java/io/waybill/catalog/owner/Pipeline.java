@@ -7,6 +7,7 @@ import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.turns.Turns;
+import io.waybill.catalog.turns.Writer;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
@@ -64,6 +65,8 @@ public final class Pipeline {
     public Decision commit(Commit commit) {
         List<TableIdentifier> names =
                 commit.changes().stream().map(TableChange::name).toList();
+        Writer writer =
+                new Writer(commit.client(), commit.changes().getFirst().change().snapshotId());
         List<Step> attempts = new ArrayList<>();
         Decision decision = untilDecided(() -> {
             Transaction transaction = new Transaction(ledger.rows());
@@ -71,7 +74,7 @@ public final class Pipeline {
                     .map(change -> new Target(change, transaction, lanes, platform.random()))
                     .toList();
             boolean doomed = warehouse.parallel().map(targets, this::prepare).contains(false);
-            try (Turns.Pass pass = turns.pass(names, commit.client(), doomed)) {
+            try (Turns.Pass pass = turns.pass(names, writer, doomed)) {
                 Step step = newStep(transaction);
                 attempts.add(step);
                 Decision intended = locked(targets, tips -> build(commit, targets, tips, step, transaction, pass));
@@ -178,7 +181,7 @@ public final class Pipeline {
 
     private @Nullable Receipt landedBefore(List<Target> targets, Map<Lane, Draft> drafts) {
         List<Target> adding = targets.stream()
-                .filter(target -> target.change().addsSnapshot())
+                .filter(target -> target.change().snapshotId() != null)
                 .toList();
         return Change.allOrNone(adding, target -> target.landedBefore(drafts.get(target.lane()), ledger.rows()));
     }

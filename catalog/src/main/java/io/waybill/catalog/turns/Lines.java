@@ -42,7 +42,7 @@ final class Lines {
      * @param since when the client began to want it; the earliest goes first
      * @param certain whether the commit is already at hand, where a writer's may never come
      */
-    record Wish(String client, Duration length, long since, boolean certain) {}
+    record Wish(Writer holder, Duration length, long since, boolean certain) {}
 
     private static final class Line {
         final Queue<Turn> waiting = new PriorityQueue<>(Comparator.comparingLong(turn -> turn.wish.since));
@@ -75,9 +75,9 @@ final class Lines {
     }
 
     /** Completes when a client's commit may go ahead. The caller then owes a {@link #leave}. */
-    synchronized CompletableFuture<Void> enter(TableIdentifier table, String client) {
+    synchronized CompletableFuture<Void> enter(TableIdentifier table, Writer writer) {
         Line line = lines.computeIfAbsent(table, _ -> new Line());
-        if (line.current == null ? line.waiting.isEmpty() : line.current.wish.client.equals(client)) {
+        if (line.current == null ? line.waiting.isEmpty() : line.current.wish.holder.covers(writer)) {
             line.runningCommits++;
             return NOW;
         }
@@ -94,7 +94,7 @@ final class Lines {
     /** Completes with true when the turn starts, or with false if it cannot soon. A client that has the turn gets more time. */
     synchronized CompletableFuture<Boolean> take(TableIdentifier table, Wish wish) {
         Line line = lines.computeIfAbsent(table, _ -> new Line());
-        if (wish.certain && line.current != null && line.current.wish.client.equals(wish.client)) {
+        if (wish.certain && line.current != null && line.current.wish.holder.covers(wish.holder)) {
             startTimer(table, line.current, wish.length);
             return line.current.granted;
         }
@@ -106,9 +106,9 @@ final class Lines {
     }
 
     /** Ends the client's turn, if it has it. */
-    synchronized void end(TableIdentifier table, String client) {
+    synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
-        if (line != null && line.current != null && line.current.wish.client.equals(client)) {
+        if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
             if (!line.current.wish.certain) {
                 typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
             }

@@ -1,7 +1,5 @@
 package io.waybill.catalog.turns;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
@@ -22,7 +20,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A writer that lost gets its tables for a bounded time from its next load. A multi-table commit takes its tables'
@@ -32,9 +29,6 @@ public final class Turns {
     private static final Duration SHORTEST = Duration.ofMillis(150);
     private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
     private static final Duration LONGEST = Duration.ofSeconds(5);
-    private static final int MAX_TURNS_FOR_A_COMMIT = 4;
-    private static final Duration CLAIM_LIFETIME = Duration.ofSeconds(30);
-    private static final int MAX_CLAIMS = 100_000;
 
     private static final Duration TRANSACTION = Duration.ofMillis(600);
 
@@ -45,19 +39,7 @@ public final class Turns {
     private final Platform platform;
     private final Function<Request, Reply> toOwner;
     private final Lines lines;
-    private final Cache<Claimant, Claim> claims = CacheBuilder.newBuilder()
-            .maximumWeight(MAX_CLAIMS)
-            .weigher((Claimant _, Claim claim) -> claim.tables.size())
-            .build();
-
-    private record Claimant(TableIdentifier table, String client) {}
-
-    /**
-     * @param since when the writer first lost
-     * @param turnsUsed how many turns it has had since
-     * @param owed whether its next load takes one
-     */
-    private record Claim(List<TableIdentifier> tables, long since, int turnsUsed, boolean owed) {}
+    private final Claims claims;
 
     private enum Message {
         TAKE_FOR_LOAD,
@@ -91,6 +73,7 @@ public final class Turns {
         this.platform = platform;
         this.toOwner = toOwner;
         this.lines = new Lines(platform);
+        this.claims = new Claims(platform);
     }
 
     /**
@@ -98,7 +81,8 @@ public final class Turns {
      *
      * @param doomed it is going to be refused, which spoils nothing
      */
-    public Pass pass(List<TableIdentifier> tables, String client, boolean doomed) {
+    public Pass pass(List<TableIdentifier> tables, Writer writer, boolean doomed) {
+        String client = writer.client();
         if (tables.size() > 1) {
             if (!doomed) {
                 takeAll(tables, client, Message.TAKE_FOR_COMMIT, TRANSACTION);
@@ -111,14 +95,14 @@ public final class Turns {
         }
         TableIdentifier table = tables.getFirst();
         if (!doomed) {
-            lines.enter(table, client).join();
+            lines.enter(table, writer).join();
         }
         return new Pass(lost -> {
             // After a loss the turn stays: the loser may have been another of the holder's commits.
             if (lost) {
-                book(table, client, tables);
+                claims.lost(table, writer, tables);
             } else {
-                end(table, client);
+                end(table, writer);
             }
             if (!doomed) {
                 lines.leave(table);
@@ -128,11 +112,11 @@ public final class Turns {
 
     /** Holds one load for each lost commit until its sender's turn. All other loads pass at once. */
     public void beforeLoad(TableIdentifier table, String client) {
-        Claim claim = claimOf(table, client);
-        if (claim != null && claim.owed && claim.tables.size() == 1) {
+        Claims.Claim claim = claims.owedTo(table, client);
+        if (claim != null && claim.tables().size() == 1) {
             redeem(table, client, lengthFor(claim));
-        } else if (claim != null && claim.owed) {
-            takeAll(claim.tables, client, Message.TAKE_FOR_LOAD, lengthFor(claim));
+        } else if (claim != null) {
+            takeAll(claim.tables(), client, Message.TAKE_FOR_LOAD, lengthFor(claim));
         }
     }
 
@@ -142,22 +126,22 @@ public final class Turns {
         Message message = Message.values()[in.tag()];
         Duration length = Comparators.min(Duration.ofMillis(in.number()), LONGEST);
         TableIdentifier table = request.table();
-        String client = request.caller().client();
+        Writer writer = new Writer(request.caller().client(), null);
         switch (message) {
-            case TAKE_FOR_LOAD -> redeem(table, client, length);
+            case TAKE_FOR_LOAD -> redeem(table, writer.client(), length);
             case TAKE_FOR_COMMIT -> {
                 long since = platform.nanoTime() - TRANSACTION_HEAD_START.toNanos();
-                lines.take(table, new Lines.Wish(client, length, since, true)).join();
+                lines.take(table, new Lines.Wish(writer, length, since, true)).join();
             }
             case END ->
                 platform.execute(() -> {
                     // The commits that are waiting should build on what the transaction did.
                     ledger.sync().exceptionally(_ -> null).join();
-                    end(table, client);
+                    end(table, writer);
                 });
             case END_AND_BOOK -> {
-                lines.end(table, client);
-                book(table, client, in.untilEnd(Names::read));
+                lines.end(table, writer);
+                claims.lost(table, writer, in.untilEnd(Names::read));
             }
         }
         return Reply.noContent();
@@ -173,42 +157,23 @@ public final class Turns {
 
     /** A writer that is not reached in time keeps its place for its next loss. */
     private void redeem(TableIdentifier table, String client, Duration length) {
-        Claimant claimant = new Claimant(table, client);
-        Claim claim = claimOf(table, client);
-        if (claim == null || !claim.owed) {
-            return;
-        }
-        Claim waiting = new Claim(claim.tables, claim.since, claim.turnsUsed, false);
-        if (claims.asMap().replace(claimant, claim, waiting)
-                && lines.take(table, new Lines.Wish(client, length, claim.since, false))
+        Claims.Claim claim = claims.redeem(table, client);
+        if (claim != null
+                && lines.take(table, new Lines.Wish(claim.holder(), length, claim.since(), false))
                         .join()) {
-            claims.put(claimant, new Claim(claim.tables, claim.since, claim.turnsUsed + 1, false));
+            claims.granted(table, client);
         }
     }
 
-    private void end(TableIdentifier table, String client) {
-        claims.invalidate(new Claimant(table, client));
-        lines.end(table, client);
-    }
-
-    private void book(TableIdentifier table, String client, List<TableIdentifier> tables) {
-        Claim before = claimOf(table, client);
-        claims.put(
-                new Claimant(table, client),
-                before == null
-                        ? new Claim(tables, platform.nanoTime(), 0, true)
-                        : new Claim(tables, before.since, before.turnsUsed, before.turnsUsed < MAX_TURNS_FOR_A_COMMIT));
-    }
-
-    private @Nullable Claim claimOf(TableIdentifier table, String client) {
-        Claim claim = claims.getIfPresent(new Claimant(table, client));
-        return claim == null || platform.nanoTime() - claim.since > CLAIM_LIFETIME.toNanos() ? null : claim;
+    private void end(TableIdentifier table, Writer writer) {
+        claims.finished(table, writer);
+        lines.end(table, writer);
     }
 
     /** A writer that never comes back stalls the table for its whole turn, so turns start short and grow for a slow writer. */
-    private Duration lengthFor(Claim claim) {
+    private Duration lengthFor(Claims.Claim claim) {
         Duration first = Comparators.min(Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST), LONGEST_FIRST);
-        return Comparators.min(first.multipliedBy(1L << (2 * claim.turnsUsed)), LONGEST);
+        return Comparators.min(first.multipliedBy(1L << (2 * claim.misses())), LONGEST);
     }
 
     /** A message that is lost costs only time, so the reply is ignored. */

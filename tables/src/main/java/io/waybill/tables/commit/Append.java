@@ -58,8 +58,8 @@ public final class Append implements Change {
     }
 
     @Override
-    public boolean addsSnapshot() {
-        return true;
+    public Long snapshotId() {
+        return snapshotId;
     }
 
     @Override

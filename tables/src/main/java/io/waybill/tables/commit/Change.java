@@ -18,8 +18,9 @@ public interface Change {
      */
     default void prepare(Draft likelyBase) {}
 
-    default boolean addsSnapshot() {
-        return false;
+    /** The snapshot that it adds, or the first of them. */
+    default @Nullable Long snapshotId() {
+        return null;
     }
 
     /** The receipt of an earlier request that made this same change, under whatever key. */

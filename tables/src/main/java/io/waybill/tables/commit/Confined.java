@@ -47,8 +47,8 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     }
 
     @Override
-    public boolean addsSnapshot() {
-        return change.addsSnapshot();
+    public @Nullable Long snapshotId() {
+        return change.snapshotId();
     }
 
     @Override

@@ -55,18 +55,23 @@ record Delta(
 
         boolean exact = created.stream().allMatch(manifest -> manifest.manifest.snapshotId() == snapshot.id())
                 && liveFiles(list) == liveFiles(parentList) + added.size() - removed.size();
-        if (!exact) {
-            // The counts do not add up, so compare file by file.
+        if (!exact || dropped.stream().anyMatch(Manifest::hasLiveFiles)) {
+            // Counts cannot show that rewritten manifests hold the right files, so compare file by file.
             List<FileEntry> before = warehouse.parallel().map(dropped, manifests::entries).stream()
                     .flatMap(List::stream)
                     .filter(FileEntry::isLive)
                     .toList();
             List<FileEntry> after = filter(entries, FileEntry::isLive);
-            Set<String> declared = identities(removed);
-            added = except(after, identities(before));
-            removed = except(before, identities(after));
-            requireAnnounced(snapshot, removed, except(removed, declared));
-            requireNoneRevived(snapshot, added);
+            List<FileEntry> gained = except(after, identities(before));
+            List<FileEntry> lost = except(before, identities(after));
+            List<FileEntry> undeclared = except(lost, identities(removed));
+            exact &= undeclared.isEmpty() && except(gained, identities(added)).isEmpty();
+            if (!exact) {
+                requireAnnounced(snapshot, lost, undeclared);
+                requireNoneRevived(snapshot, gained);
+                added = gained;
+                removed = lost;
+            }
         }
         requireConsistent(snapshot, list, added, removed);
         warehouse.requireDataFiles(added.stream().map(FileEntry::path).toList());

@@ -72,8 +72,8 @@ public final class StandardCommit implements Change {
     }
 
     @Override
-    public boolean addsSnapshot() {
-        return !sent.isEmpty();
+    public @Nullable Long snapshotId() {
+        return sent.isEmpty() ? null : sent.firstEntry().getKey();
     }
 
     @Override
