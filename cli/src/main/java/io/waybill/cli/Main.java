@@ -3,6 +3,7 @@ package io.waybill.cli;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.GrantCommands;
+import io.waybill.cli.admin.ImportCommand;
 import io.waybill.cli.admin.KeyCommand;
 import io.waybill.cli.admin.MemberCommands;
 import io.waybill.cli.admin.PrincipalCommands;

@@ -10,8 +10,11 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.util.HashMap;
+import java.util.Map;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.apache.iceberg.rest.auth.TLSConfigurer;
 import picocli.CommandLine.Option;
 
 /** The options for a cluster with TLS and authentication. Variables keep secrets out of the process list. */
@@ -35,12 +38,42 @@ final class Login {
     private String authority = System.getenv().getOrDefault("WAYBILL_CA", "");
 
     NodeClient apply(NodeClient plain) {
-        NodeClient client = authority.isEmpty() ? plain : plain.trusting(trust());
+        NodeClient client = authority.isEmpty() ? plain : plain.trusting(trust(authority));
         return client.withToken(
                 token.isBlank() && !credential.isBlank() ? client.logIn(credential.strip()) : token.strip());
     }
 
-    private SSLContext trust() {
+    /** The same, for an Iceberg client. */
+    Map<String, String> clientProperties() {
+        Map<String, String> properties = new HashMap<>();
+        if (!token.isBlank()) {
+            properties.put("token", token.strip());
+        } else if (!credential.isBlank()) {
+            properties.put("credential", credential.strip());
+        }
+        if (!authority.isEmpty()) {
+            properties.putAll(Map.of("rest.client.tls.configurer-impl", Trust.class.getName(), Trust.FILE, authority));
+        }
+        return properties;
+    }
+
+    /** Iceberg clients take their TLS settings from a class that they load by name. */
+    public static final class Trust implements TLSConfigurer {
+        private static final String FILE = "waybill.ca";
+        private String authority = "";
+
+        @Override
+        public void initialize(Map<String, String> properties) {
+            authority = properties.getOrDefault(FILE, "");
+        }
+
+        @Override
+        public SSLContext sslContext() {
+            return trust(authority);
+        }
+    }
+
+    private static SSLContext trust(String authority) {
         try (InputStream pem = Files.newInputStream(Path.of(authority))) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);

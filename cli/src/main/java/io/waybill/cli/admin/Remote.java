@@ -10,11 +10,13 @@ import picocli.CommandLine.Option;
 
 /** The options of a command that calls a running cluster. */
 final class Remote extends Output {
+    static final String DEFAULT_URI = "${env:WAYBILL_URI:-http://127.0.0.1:8181}";
+
     @Option(
             names = "--uri",
             split = ",",
             paramLabel = "URI",
-            defaultValue = "${env:WAYBILL_URI:-http://127.0.0.1:8181}",
+            defaultValue = DEFAULT_URI,
             description = "Nodes to try, in order. Default: WAYBILL_URI, or http://127.0.0.1:8181.")
     private List<URI> uris = List.of();
 

@@ -29,6 +29,9 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.view.BaseView;
+import org.apache.iceberg.view.ViewMetadata;
+import org.apache.iceberg.view.ViewMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,14 +66,14 @@ class MigrationTest extends OnACluster {
         DataFile order = table(TableIdentifier.of(top, "orders"), empty());
         DataFile depot = table(TableIdentifier.of(top, "eu", "depots"), empty());
         assertThat(runImport()).isEqualTo(1);
-        assertThat(output).contains("parcels", "3 of 3 tables: 2 imported, 0 already there, 1 failed.");
+        assertThat(output).contains("parcels", "3 of 3 tables and views: 2 imported, 0 already there, 1 failed.");
 
         Table orders = client().loadTable(TableIdentifier.of(top, "orders"));
         DataFile later = Lake.file(orders);
         orders.newAppend().appendFile(later).commit();
         DataFile parcel = table(TableIdentifier.of(top, "parcels"), empty());
         assertThat(runImport()).as(output).isZero();
-        assertThat(output).contains("3 of 3 tables: 1 imported, 2 already there, 0 failed.");
+        assertThat(output).contains("3 of 3 tables and views: 1 imported, 2 already there, 0 failed.");
 
         assertHolds(orders, order, later);
         assertHolds(stock.loadTable(TableIdentifier.of(top, "parcels")), parcel);
@@ -92,6 +95,30 @@ class MigrationTest extends OnACluster {
         assertThat(runImport()).isEqualTo(1);
         assertThat(output).contains("orders: The source has changes", "parcels: Waybill has another table");
         assertHolds(stock.loadTable(moving), imported);
+    }
+
+    @Test
+    void importsViewsFromACatalogThatHasThem() {
+        TableIdentifier heavy = TableIdentifier.of(name.namespace(), "heavy");
+        BaseView view = (BaseView) stock.buildView(heavy)
+                .withSchema(Lake.SCHEMA)
+                .withDefaultNamespace(name.namespace())
+                .withQuery("spark", "select 1")
+                .create();
+        stock.dropView(heavy);
+        ViewMetadata metadata = view.operations().current();
+        String eu = path(List.of(top, "eu"));
+        namespace(List.of(top, "eu"));
+        source.put(
+                eu + "/views", "{\"identifiers\":[{\"namespace\":[\"%s\",\"eu\"],\"name\":\"heavy\"}]}".formatted(top));
+        source.put(eu + "/views/heavy", loaded(metadata.metadataFileLocation(), ViewMetadataParser.toJson(metadata)));
+
+        for (String expected : List.of("1 imported", "1 already there")) {
+            runImport("--namespace", top + ".eu", "--source-property", "view-endpoints-supported=true");
+            assertThat(output).contains(expected, "0 failed");
+        }
+        assertThat(stock.loadView(TableIdentifier.of(top, "eu", "heavy")).uuid())
+                .isEqualTo(view.uuid());
     }
 
     @Test
@@ -145,8 +172,7 @@ class MigrationTest extends OnACluster {
         TableMetadataParser.write(draft.current(), observed.io().newOutputFile(location));
         source.put(
                 path(List.of(table.namespace().levels())) + "/tables/" + table.name(),
-                "{\"metadata-location\":\"%s\",\"metadata\":%s}"
-                        .formatted(location, TableMetadataParser.toJson(draft.current())));
+                loaded(location, TableMetadataParser.toJson(draft.current())));
         return file;
     }
 
@@ -158,6 +184,10 @@ class MigrationTest extends OnACluster {
                 Stream.of(tables)
                         .map(table -> "{\"namespace\":%s,\"name\":\"%s\"}".formatted(json, table))
                         .collect(joining(",", "{\"identifiers\":[", "]}")));
+    }
+
+    private static String loaded(String location, String metadata) {
+        return "{\"metadata-location\":\"%s\",\"metadata\":%s}".formatted(location, metadata);
     }
 
     private static String path(List<String> levels) {

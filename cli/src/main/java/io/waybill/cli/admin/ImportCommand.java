@@ -1,5 +1,6 @@
-package io.waybill.cli;
+package io.waybill.cli.admin;
 
+import io.waybill.cli.Failure;
 import io.waybill.client.WaybillCatalog;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -15,6 +16,7 @@ import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.rest.RESTCatalog;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -23,18 +25,24 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "import",
         description = {
-            "Register every table of another Iceberg REST catalog, copying no files. Run it again to resume.",
+            "Register every table and view of another Iceberg REST catalog, copying no files. Run it again to resume.",
             "Stop that catalog's writers first."
         })
-final class ImportCommand implements Callable<Integer> {
+public final class ImportCommand implements Callable<Integer> {
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
     @Parameters(paramLabel = "SOURCE", description = "The other catalog's URI.")
     private String source = "";
 
-    @Option(names = "--uri", description = "One or more of Waybill's nodes. Default: ${DEFAULT-VALUE}.")
-    private String target = "http://" + Ports.HOST + ":" + UpCommand.DEFAULT_PORT;
+    @Option(
+            names = "--uri",
+            defaultValue = Remote.DEFAULT_URI,
+            description = "Waybill's nodes. Default: ${DEFAULT-VALUE}.")
+    private String target = "";
+
+    @Mixin
+    private final Login login = new Login();
 
     @Option(names = "--namespace", split = "\\.", paramLabel = "A", description = "Only this one and those in it.")
     private List<String> namespace = List.of();
@@ -45,16 +53,13 @@ final class ImportCommand implements Callable<Integer> {
             description = "An Iceberg client property for the source, such as warehouse=sales or token=env:NAME.")
     private Map<String, String> sourceProperties = new HashMap<>();
 
-    @Option(names = "--property", paramLabel = "KEY=VALUE", description = "Likewise for Waybill.")
-    private Map<String, String> targetProperties = new HashMap<>();
-
     @Override
     public Integer call() throws IOException {
         PrintWriter out = spec.commandLine().getOut();
         try (RESTCatalog from = new RESTCatalog();
                 RESTCatalog to = new WaybillCatalog()) {
             connect(from, source, sourceProperties);
-            connect(to, target, targetProperties);
+            connect(to, target, login.clientProperties());
             var work = new Import(from, to, out, spec.commandLine().getErr());
             return work.run(Namespace.of(namespace.toArray(String[]::new))) ? ExitCode.OK : ExitCode.SOFTWARE;
         } catch (RESTException | NoSuchNamespaceException e) {

@@ -1,23 +1,26 @@
-package io.waybill.cli;
+package io.waybill.cli.admin;
 
+import io.waybill.cli.Failure;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.view.BaseView;
+import org.apache.iceberg.view.View;
 
-/** Registers one catalog's tables in another. It keeps no state: what the target holds is how far it got. */
+/** Registers one catalog's tables and views in another. It keeps no state: what the target holds is how far it got. */
 final class Import {
     private static final int TABLES_AT_ONCE = 16;
     private static final Duration REPORT_EVERY = Duration.ofSeconds(1);
@@ -32,7 +35,7 @@ final class Import {
     private final RESTCatalog target;
     private final PrintWriter out;
     private final PrintWriter err;
-    private final List<TableIdentifier> tables = new ArrayList<>();
+    private final Map<TableIdentifier, Supplier<Result>> tables = new LinkedHashMap<>();
     private final Map<Result, Integer> counts = new EnumMap<>(Result.class);
     private int done;
     private long reportedNanos = System.nanoTime();
@@ -52,7 +55,7 @@ final class Import {
         }
         walk(root);
         try (ExecutorService workers = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
-            tables.forEach(table -> workers.execute(() -> count(tryImport(table))));
+            tables.forEach((name, work) -> workers.execute(() -> count(attempt(name, work))));
         }
         report();
         return done == tables.size() && !counts.containsKey(Result.FAILED);
@@ -61,7 +64,8 @@ final class Import {
     private void walk(Namespace namespace) {
         if (!namespace.isEmpty()) {
             copy(namespace);
-            tables.addAll(source.listTables(namespace));
+            source.listTables(namespace).forEach(name -> tables.put(name, () -> importTable(name)));
+            source.listViews(namespace).forEach(name -> tables.put(name, () -> importView(name)));
         }
         for (Namespace child : source.listNamespaces(namespace)) {
             // A catalog without nested namespaces ignores the parent, and lists the top level again.
@@ -77,19 +81,38 @@ final class Import {
         }
     }
 
-    private Result tryImport(TableIdentifier name) {
+    private Result attempt(TableIdentifier name, Supplier<Result> work) {
         try {
-            TableMetadata original = metadataOf(source.loadTable(name));
-            if (target.tableExists(name)) {
-                requireCopy(original, metadataOf(target.loadTable(name)));
-                return Result.ALREADY_THERE;
-            }
-            target.registerTable(name, original.metadataFileLocation());
-            return Result.IMPORTED;
+            return work.get();
         } catch (RuntimeException e) {
             err.println(printable(name + ": " + e.getMessage()));
             return Result.FAILED;
         }
+    }
+
+    private Result importTable(TableIdentifier name) {
+        TableMetadata original = metadataOf(source.loadTable(name));
+        if (target.tableExists(name)) {
+            requireCopy(original, metadataOf(target.loadTable(name)));
+            return Result.ALREADY_THERE;
+        }
+        target.registerTable(name, original.metadataFileLocation());
+        return Result.IMPORTED;
+    }
+
+    private Result importView(TableIdentifier name) {
+        BaseView original = (BaseView) source.loadView(name);
+        if (!target.viewExists(name)) {
+            target.registerView(name, original.operations().current().metadataFileLocation());
+            return Result.IMPORTED;
+        }
+        View copy = target.loadView(name);
+        if (!copy.uuid().equals(original.uuid())
+                || !original.currentVersion()
+                        .equals(copy.version(original.currentVersion().versionId()))) {
+            throw new Failure("Waybill has a different view of this name.");
+        }
+        return Result.ALREADY_THERE;
     }
 
     /** Skipping a table that has moved on in the source would lose those commits without a word. */
@@ -115,7 +138,7 @@ final class Import {
     private synchronized void report() {
         reportedNanos = System.nanoTime();
         out.printf(
-                "%d of %d tables: %d imported, %d already there, %d failed.%n",
+                "%d of %d tables and views: %d imported, %d already there, %d failed.%n",
                 done,
                 tables.size(),
                 counts.getOrDefault(Result.IMPORTED, 0),

@@ -1,0 +1,285 @@
+openapi: 3.1.1
+info:
+  title: Waybill's additions to the Iceberg REST catalog protocol
+  version: 0.1.0
+  description: |
+    Every node serves these beside the standard protocol, with the same authentication. Paths have no prefix.
+    Types marked "Iceberg" are those of the same name in Iceberg's `rest-catalog-open-api.yaml`.
+
+    The standard endpoints that change something take the headers `Idempotency-Key` and `Waybill-Rebase`, and answer
+    with `Waybill-Snapshot-Id`, `Waybill-Replayed` and the 422 described here.
+servers:
+  - url: http://127.0.0.1:8181
+security:
+  - {}
+  - bearer: []
+
+paths:
+  /v1/namespaces/{namespace}/tables/{table}/append:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: append
+      summary: Add data files on top of whatever the branch holds
+      description: The catalog writes the manifests and the manifest list. The cost does not depend on the history.
+      parameters:
+        - $ref: '#/components/parameters/Key'
+        - $ref: '#/components/parameters/Rebase'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: '#/components/schemas/Append' }
+      responses:
+        '200':
+          description: It landed, now or under an earlier sending of the same key, snapshot id or writer's sequence.
+          headers:
+            Waybill-Snapshot-Id:
+              description: The snapshot that the original commit added.
+              schema: { type: integer, format: int64 }
+            Waybill-Replayed:
+              description: Whether an earlier request decided the outcome.
+              schema: { type: boolean }
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Outcome' }
+        '400': { $ref: '#/components/responses/Refused' }
+        '403': { $ref: '#/components/responses/Refused' }
+        '404': { $ref: '#/components/responses/Refused' }
+        '409':
+          $ref: '#/components/responses/Refused'
+          description: |
+            A requirement failed, the schema changed incompatibly, the base is no ancestor of the head, or the same
+            stream has committed since the base. It never lands under this key: load, and send again with a new one.
+        '422': { $ref: '#/components/responses/MayBeLive' }
+        '429': { $ref: '#/components/responses/Overloaded' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/changes:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    get:
+      operationId: loadChanges
+      summary: Load what has changed since a version that the client holds
+      description: Linearizable like a load, and like a load it starts the turn of a writer that lost a race.
+      parameters:
+        - name: since
+          in: query
+          description: The `token` of an earlier answer. If it is absent or of no use, the answer is full.
+          schema: { type: string }
+        - name: file
+          in: query
+          description: Write the version's metadata file if it has none, so that `metadata-location` is present.
+          schema: { type: boolean, default: false }
+      responses:
+        '200':
+          description: The latest version.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Changes' }
+        '404': { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/undrop:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: undrop
+      summary: Bring back the table last dropped under this name, within 24 hours
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      responses:
+        '204': { description: The table is back. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '409':
+          $ref: '#/components/responses/Refused'
+          description: The name is taken.
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/keys/{key}:
+    get:
+      operationId: lookUpKey
+      summary: What became of the request with this key
+      description: Linearizable. Each principal sees only its own keys.
+      parameters:
+        - name: key
+          in: path
+          required: true
+          schema: { type: string, format: uuid }
+      responses:
+        '200':
+          description: The outcome. `unseen` does not rule out a request that is still on its way.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Outcome' }
+        '400': { $ref: '#/components/responses/Refused' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: The cluster as this node sees it
+      description: Answered from memory, so it also tells a failed node from a busy one.
+      responses:
+        '200':
+          description: The members.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Nodes' }
+
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer }
+
+  parameters:
+    Namespace:
+      name: namespace
+      in: path
+      required: true
+      description: Its levels, separated by `%1F`.
+      schema: { type: string }
+    Table:
+      name: table
+      in: path
+      required: true
+      schema: { type: string }
+    Key:
+      name: Idempotency-Key
+      in: header
+      description: |
+        A UUIDv7 that is less than 24 hours old and at most 5 minutes ahead. The request takes effect at most once under
+        it, and a resend gets the first outcome, even a refusal.
+      schema: { type: string, format: uuid }
+    Rebase:
+      name: Waybill-Rebase
+      in: header
+      description: |
+        Whether the commit may land on a newer snapshot than its base. The default is true for the append endpoint, and
+        the property `waybill.rebase.enabled` for a standard commit.
+      schema: { type: boolean }
+
+  responses:
+    Refused:
+      description: It did not take effect, and never will under this key.
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Error' }
+    MayBeLive:
+      description: |
+        This request was not applied, but the files that it names may be in the table, so they must not be deleted.
+
+        | `error.type` | Cause | `original` |
+        | --- | --- | --- |
+        | `IdempotencyKeyReusedException` | The key was decided for a different request | That request's outcome |
+        | `IdempotencyKeyExpiredException` | The key is over 24 hours old | Absent |
+        | `AlreadyCommittedException` | A file, snapshot id or stream position has landed before | That commit, unless only some of the files had landed |
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Error' }
+    Overloaded:
+      description: Nothing was done. Send it again with the same key.
+      headers:
+        Retry-After:
+          schema: { type: integer, description: Seconds }
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Error' }
+    Unknown:
+      description: The outcome is unknown. Send it again, to any node, with the same key.
+      content:
+        application/json:
+          schema: { $ref: '#/components/schemas/Error' }
+
+  schemas:
+    Append:
+      type: object
+      additionalProperties: false
+      properties:
+        branch: { type: string, default: main, description: A branch that does not exist starts from main. }
+        base-snapshot-id:
+          type: [integer, 'null']
+          format: int64
+          description: It must be the head or an ancestor of it. Null says that the branch was empty. Absent asserts nothing.
+        snapshot-id: { type: integer, format: int64, description: The new snapshot's id. By default the catalog picks one. }
+        schema-id: { type: integer, description: The schema that the files were written with. It must fit the current one. }
+        requirements:
+          type: array
+          items: { type: object, description: Iceberg's TableRequirement. }
+        data-files:
+          type: array
+          items: { type: object, description: "Iceberg's DataFile, without `first-row-id`." }
+        manifests:
+          type: array
+          description: For large writes, the locations of manifests that only add data files.
+          items: { type: string }
+        summary:
+          type: object
+          additionalProperties: { type: string }
+        writer:
+          type: object
+          description: |
+            Short for the summary's `waybill.writer` and `waybill.writer-sequence`. A number that this writer has already
+            committed to the table is not applied again, even with other files.
+          required: [name, sequence]
+          properties:
+            name: { type: string, minLength: 1 }
+            sequence: { type: integer, format: int64, minimum: 0 }
+
+    Outcome:
+      type: object
+      required: [outcome]
+      properties:
+        outcome: { enum: [committed, refused, unseen, expired] }
+        snapshot-id: { type: integer, format: int64, description: If it added a snapshot. }
+        sequence-number: { type: integer, format: int64 }
+        status: { type: integer, description: Of a refusal. }
+        type: { type: string, description: Of a refusal. }
+        message: { type: string, description: Of a refusal. }
+        decided-at-ms: { type: integer, format: int64, description: In a key's lookup. }
+
+    Changes:
+      type: object
+      required: [token, full, metadata, sizes]
+      properties:
+        token: { type: string, description: Names this version. Opaque. }
+        full: { type: boolean, description: Whether `metadata` is whole. }
+        metadata-location: { type: string }
+        metadata:
+          type: object
+          description: |
+            Iceberg's TableMetadata. Unless `full`, it holds:
+
+            - `refs`, `current-snapshot-id`, `last-sequence-number`, `last-updated-ms` and `next-row-id`, which replace
+              the client's;
+            - all of the other fields, `format-version` among them, if any of them changed, and otherwise none;
+            - only the new entries of `snapshots`, `snapshot-log`, `metadata-log`, `statistics` and
+              `partition-statistics`. Append them, and keep the last `sizes[name]` of each list.
+        sizes:
+          type: object
+          additionalProperties: { type: integer }
+
+    Nodes:
+      type: object
+      required: [leader, nodes]
+      properties:
+        leader: { type: [string, 'null'], description: Null if this node knows of none. }
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [id, uri, voter, live]
+            properties:
+              id: { type: string }
+              uri: { type: string, format: uri }
+              voter: { type: boolean }
+              live: { type: boolean, description: Tables are owned by the live nodes. }
+
+    Error:
+      type: object
+      required: [error]
+      properties:
+        error: { type: object, description: Iceberg's ErrorModel. }
+        original: { $ref: '#/components/schemas/Outcome' }
