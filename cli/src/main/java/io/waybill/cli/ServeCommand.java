@@ -16,9 +16,17 @@ final class ServeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException {
-        Node node = Node.start(NodeConfig.load(config, System.getenv()), Seams.NONE);
+        Node node = start();
         Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
         new CountDownLatch(1).await();
         return 0;
+    }
+
+    private Node start() {
+        try {
+            return Node.start(NodeConfig.load(config, System.getenv()), Seams.NONE);
+        } catch (IllegalStateException e) {
+            throw new Failure("The node cannot start. " + e.getMessage(), e);
+        }
     }
 }

@@ -59,7 +59,7 @@ public final class Node implements AutoCloseable {
     private final Catalog catalog;
     private final Metrics metrics;
     private final Listener listener;
-    private final List<Route> routes = new ArrayList<>();
+    private final List<Route> routes;
 
     private Node(NodeConfig config, Seams seams) {
         this.config = config;
@@ -88,28 +88,20 @@ public final class Node implements AutoCloseable {
                 config.catalog(),
                 Platform.system(),
                 request -> router.route(request).join());
-
         audit = security.auditLog(seams.clock());
-        Service entry = access.policy().apply(metrics.atEntry(router::route));
-        routes.addAll(cluster.routes());
-        routes.addAll(access.routes());
-        if (audit != null) {
-            entry = audit.watch(entry);
-            routes.replaceAll(audit::watch);
-        }
-        routes.addAll(new IcebergApi(entry, new SpareKeys(ledger, seams.clock()), config.client()).routes());
-        routes.addAll(new Overview(config.id(), cluster::health, security::uriOf, metrics, router).routes());
-        routes.addAll(Console.routes());
-        routes.add(metrics.route());
-        routes.addAll(router.routes());
+        routes = routes(access, cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(routes, access.gate(), limits);
     }
 
     /** Returns once the node listens. {@code /readyz} says when it can serve. */
     public static Node start(NodeConfig config, Seams seams) {
-        Node node = new Node(config, seams);
-        node.listen();
-        return node;
+        try {
+            Node node = new Node(config, seams);
+            node.listen();
+            return node;
+        } catch (IllegalArgumentException e) {
+            throw new ConfigException(String.valueOf(e.getMessage()));
+        }
     }
 
     /** Makes a backup the start of a new cluster, on one founder that has not run yet. */
@@ -121,7 +113,7 @@ public final class Node implements AutoCloseable {
 
     /** Everything that the node answers. */
     public List<Route> routes() {
-        return List.copyOf(routes);
+        return routes;
     }
 
     /** Turns unready, gives its tables to the other nodes, finishes its requests and hands over leadership. */
@@ -133,6 +125,23 @@ public final class Node implements AutoCloseable {
         Uninterruptibles.sleepUninterruptibly(stopDelay);
         listener.stop(TIME_TO_FINISH);
         release();
+    }
+
+    private List<Route> routes(AccessControl access, ClusterApi cluster, SpareKeys spareKeys) {
+        List<Route> all = new ArrayList<>();
+        Service entry = access.policy().apply(metrics.atEntry(router::route));
+        all.addAll(cluster.routes());
+        all.addAll(access.routes());
+        if (audit != null) {
+            entry = audit.watch(entry);
+            all.replaceAll(audit::watch);
+        }
+        all.addAll(new IcebergApi(entry, spareKeys, config.client()).routes());
+        all.addAll(new Overview(config.id(), cluster::health, security::uriOf, metrics, router).routes());
+        all.addAll(Console.routes());
+        all.add(metrics.route());
+        all.addAll(router.routes());
+        return List.copyOf(all);
     }
 
     private void listen() {

@@ -127,6 +127,9 @@ public final class NodeConfig {
     }
 
     Settings catalog() {
+        if (list(Option.WAREHOUSE).isEmpty()) {
+            throw new ConfigException("The setting 'warehouse' must name a location");
+        }
         return new Settings(
                 list(Option.WAREHOUSE),
                 flag(Option.CHECK_DATA_FILES),

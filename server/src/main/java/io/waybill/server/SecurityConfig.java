@@ -120,16 +120,20 @@ final class SecurityConfig {
     }
 
     private Oidc oidc() {
-        String keys = required(Option.OIDC_KEYS);
+        URL keys = url(Option.OIDC_KEYS);
+        if (!keys.getProtocol().equals("https") && !isLoopback(keys.getHost())) {
+            throw new ConfigException("The setting 'auth.oidc.jwks-uri' must use https");
+        }
+        return new Oidc(
+                required(Option.OIDC_ISSUER), required(Option.OIDC_AUDIENCE), config.text(Option.OIDC_CLAIM), keys);
+    }
+
+    private URL url(Option option) {
+        String text = required(option);
         try {
-            URL url = URI.create(keys).toURL();
-            if (!url.getProtocol().equals("https") && !isLoopback(url.getHost())) {
-                throw new ConfigException("The setting 'auth.oidc.jwks-uri' must use https");
-            }
-            return new Oidc(
-                    required(Option.OIDC_ISSUER), required(Option.OIDC_AUDIENCE), config.text(Option.OIDC_CLAIM), url);
-        } catch (MalformedURLException e) {
-            throw new ConfigException("The setting 'auth.oidc.jwks-uri' must be a URL, not '%s'".formatted(keys));
+            return URI.create(text).toURL();
+        } catch (MalformedURLException | IllegalArgumentException e) {
+            throw new ConfigException("The setting '%s' must be a URL, not '%s'".formatted(option.key, text));
         }
     }
 

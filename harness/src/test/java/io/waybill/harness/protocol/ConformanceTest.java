@@ -47,7 +47,8 @@ public class ConformanceTest {
     @BeforeAll
     static void start(@TempDir Path dir) {
         // The suites commit data files that do not exist.
-        cluster = LocalCluster.in(dir).config("check-data-files", "false").start();
+        cluster =
+                LocalCluster.in(dir).brief().config("check-data-files", "false").start();
     }
 
     @AfterAll

@@ -44,7 +44,7 @@ class ExactlyOnceTest {
 
     @BeforeAll
     static void start(@TempDir Path dir) {
-        cluster = LocalCluster.in(dir).config("stop.delay", "2s").start();
+        cluster = LocalCluster.in(dir).brief().config("stop.delay", "2s").start();
         catalog = new RESTCatalog();
         catalog.initialize("waybill", cluster.clientProperties());
         catalog.createNamespace(Namespace.of("db"));
