@@ -46,7 +46,7 @@ class RunbookTest {
 
     @Test
     void aRollingRestartAndANodesDeathFailNoCommitBehindHaProxy() throws Exception {
-        try (HaProxy proxy = new HaProxy(cluster);
+        try (HaProxy proxy = new HaProxy(cluster.ports().spare(0), cluster.uris(), dir);
                 Traffic traffic = new Traffic(proxy.uri(), dir)) {
             for (LocalService node : cluster.nodes()) {
                 node.restart();

@@ -1,0 +1,147 @@
+package io.waybill.harness.operations;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.waybill.blob.BlobService;
+import io.waybill.cli.Ports;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The installation runbook, with nothing but the archive: TLS, authentication, HAProxy and the console. */
+@EnabledIfSystemProperty(named = "waybill.archive", matches = ".+", disabledReason = "Needs the profile 'archive'")
+class InstallTest {
+    private static final String SECRET = "0123456789abcdef0123456789abcdef";
+
+    private final Ports ports = Ports.claimFree();
+    private final List<Process> nodes = new ArrayList<>();
+
+    @TempDir
+    Path dir;
+
+    private Shell shell;
+    private Path waybill;
+
+    @BeforeEach
+    void unpack() throws Exception {
+        Map<String, String> variables = new HashMap<>();
+        variables.put("JAVA_HOME", System.getProperty("java.home"));
+        variables.put("JAVA_OPTS", "-Xmx512m -XX:TieredStopAtLevel=1 -Djava.io.tmpdir=" + dir);
+        variables.put("WAYBILL_AUTH_ADMIN_SECRET", SECRET);
+        variables.put("WAYBILL_STORAGE_S3_ACCESS__KEY__ID", "key");
+        variables.put("WAYBILL_STORAGE_S3_SECRET__ACCESS__KEY", "secret");
+        variables.put("WAYBILL_CA", dir + "/ca.pem");
+        variables.put("WAYBILL_CREDENTIAL", "admin:" + SECRET);
+        shell = new Shell(dir, variables);
+        shell.run("tar", "-xzf", System.getProperty("waybill.archive"), "--strip-components=1")
+                .output();
+        waybill = dir.resolve("bin/waybill");
+    }
+
+    @AfterEach
+    void killNodes() {
+        nodes.forEach(node -> node.destroyForcibly().onExit().join());
+    }
+
+    @Test
+    void threeNodesRunFromTheArchive() throws Exception {
+        shell.run(dir.resolve("deploy/make-certificates"), Ports.HOST).output();
+        try (BlobService blob = BlobService.start(dir.resolve("blob"), ports.blob())) {
+            for (int number = 1; number <= 3; number++) {
+                nodes.add(shell.command(waybill, "serve", "--config", config(number, blob.uri()))
+                        .redirectErrorStream(true)
+                        .redirectOutput(dir.resolve("n" + number + ".log").toFile())
+                        .start());
+            }
+            List<URI> uris = IntStream.rangeClosed(1, 3)
+                    .mapToObj(number -> URI.create("https://" + Ports.HOST + ":" + ports.http(number)))
+                    .toList();
+            await().atMost(Duration.ofMinutes(3))
+                    .untilAsserted(() -> shell.run(waybill, "cluster", "status", "--uri", uris.getFirst())
+                            .output());
+            String token = logInThroughHaProxy(uris);
+            try (Browser browser = new Browser(uris.getFirst())) {
+                browser.awaitText("This cluster needs a token");
+                browser.submit("token", token).awaitText("3 of 3");
+            }
+
+            nodes.getFirst().destroy();
+            assertThat(Files.readString(dir.resolve("deploy/waybill.service")))
+                    .contains("SuccessExitStatus=" + nodes.getFirst().waitFor());
+        }
+    }
+
+    @Test
+    void aMistakeInTheSettingsEndsWithTheStatusThatStopsRestarts() throws Exception {
+        Path config = Files.writeString(dir.resolve("typo.properties"), "data.dri = x");
+
+        Operator.Result result = shell.run(waybill, "serve", "--config", config);
+
+        assertThat(result.error()).contains("Did you mean 'data.dir'");
+        assertThat(Files.readString(dir.resolve("deploy/waybill.service")))
+                .contains("RestartPreventExitStatus=" + result.status());
+    }
+
+    @Test
+    void withoutJavaItSaysWhatToInstall() throws Exception {
+        Shell bare = new Shell(dir, Map.of("JAVA_HOME", dir + "/absent"));
+        assertThat(bare.run(waybill, "--version").error()).contains("needs Java 25", "JAVA_HOME");
+    }
+
+    /** The shipped file, with this machine's addresses and paths. */
+    private Path config(int number, URI blob) throws IOException {
+        Path file = Files.copy(dir.resolve("deploy/waybill.properties"), dir.resolve("n" + number + ".properties"));
+        List<String> members = IntStream.rangeClosed(1, 3)
+                .mapToObj(n -> "n%d=%s:%d:%d".formatted(n, Ports.HOST, ports.http(n), ports.raft(n)))
+                .toList();
+        List<String> edits = List.of(
+                "node.id = n" + number,
+                "members = " + String.join(",", members),
+                "data.dir = n" + number,
+                "storage.s3.endpoint = " + blob,
+                "storage.s3.path-style-access = true",
+                "tls.certificate = " + Ports.HOST + ".pem",
+                "tls.key = " + Ports.HOST + ".key",
+                "tls.authority = ca.pem");
+        return Files.write(file, edits, APPEND);
+    }
+
+    private String logInThroughHaProxy(List<URI> uris) throws Exception {
+        Path front = dir.resolve("front.pem");
+        Files.writeString(
+                front,
+                shell.run("cat", Ports.HOST + ".pem", Ports.HOST + ".key").output());
+        Map<String, String> tls = Map.of("CERTIFICATE", front.toString(), "AUTHORITY", dir + "/ca.pem");
+        try (HaProxy proxy = new HaProxy(ports.spare(0), uris, dir, tls)) {
+            assertThat(shell.run(waybill, "member", "list", "--uri", proxy.uri())
+                            .output())
+                    .contains("n3");
+            String form = "grant_type=client_credentials&client_id=admin&client_secret=" + SECRET;
+            String reply = shell.run(
+                            Operator.program("curl"),
+                            "-sS",
+                            "--cacert",
+                            "ca.pem",
+                            "-d",
+                            form,
+                            proxy.uri() + "/v1/oauth/tokens")
+                    .output();
+            return JsonUtil.mapper().readTree(reply).path("access_token").asText();
+        }
+    }
+}
