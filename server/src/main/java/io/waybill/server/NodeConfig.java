@@ -2,6 +2,7 @@ package io.waybill.server;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import io.waybill.catalog.Settings;
@@ -37,7 +38,7 @@ public final class NodeConfig {
 
     /** @throws ConfigException if a key is unknown */
     public NodeConfig(Map<String, String> values) {
-        this.values = Map.copyOf(Maps.transformValues(values, String::strip));
+        this.values = Map.copyOf(Maps.transformValues(values, CharMatcher.whitespace()::trimFrom));
         for (String key : values.keySet()) {
             String nearest = Option.nearest(key).key;
             if (!isOpenEnded(key) && !nearest.equals(key)) {

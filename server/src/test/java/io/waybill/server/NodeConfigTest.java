@@ -20,7 +20,7 @@ class NodeConfigTest {
     @Test
     void readsAFileAsWindowsSavesIt() throws IOException {
         NodeConfig config = load(
-                "\uFEFFnode.id = n2 \r\nmembers=n1=a:1:2, n2=b:3:4,\r\nwarehouse=s3://é\t\r\ncache.size=2 gb\r\n",
+                "\uFEFFnode.id = n2 \r\nmembers=n1=a:1:2, n2=b:3:4,\r\nwarehouse=\u00A0s3://é\t\r\ncache.size=2 gb\r\n",
                 Map.of());
 
         assertThat(config.self()).isEqualTo(new Member("n2", "b", 3, 4));
