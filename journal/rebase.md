@@ -1,0 +1,38 @@
+# Rebase
+
+## The problem
+
+With 40 stock writers offering 60 commits a second to one table, the reference server and Nessie landed 18 to 28, and 28
+to 40% of commits gave up. Strict commits go one load-to-commit cycle at a time, so no scheduling reaches 60. We found no
+open Iceberg catalog that rebases appends; Polaris can only undo a compaction that is in the way, which takes back an
+acknowledged commit.
+
+## Whose decision
+
+Rebasing whatever is labelled `append` would be the fastest default, and wrong. Iceberg gives that label to validated
+insert-only row deltas, and Flink and Kafka Connect rely on the 409 to run their duplicate checks again. So an asserted
+base is strict until the client or the table's owner consents, and a stream is never moved past its own newer commit.
+
+## How
+
+| Option | Verdict |
+| --- | --- |
+| Replay the operation with Iceberg's library on the head | Needs whole metadata, rewrites manifests, and polls with 10 ms sleeps. |
+| Merge the three manifest lists: base, sent, head | No manifest is rewritten, and a writer's own merge is kept. Works only if the manifests it replaced are untouched. |
+| Take the added and removed files, and write manifests for them | Always possible, but reads and writes more. |
+
+`Transplant` tries the second and falls back to the third. The same code renumbers the parentless snapshot of a
+`REPLACE TABLE`, and the append endpoint shares everything after it.
+
+`RebaseEquivalenceTest` delivers stale commits in random order and has Iceberg's library repeat each accepted one on a
+second table. Files, sequence numbers and applicable deletes must be equal. Row ids are equal too when nothing merges.
+With merging they cannot be: Iceberg skips a range of ids at each merge, and the two tables merge at different moments.
+There the test requires that ids are unique and never change.
+
+## Wrong guesses
+
+- Comparing file counts in the manifest lists looked like enough to catch a list built on an older parent. A field report
+  test showed a stale list that loses nothing and brings a deleted file back, and a merged one can swap n files for n.
+  Whenever a snapshot replaces manifests, their files are now compared one by one.
+- The file guard was going to be kept by branch name. Fast-forwards and rollbacks move files between branches without a
+  new snapshot, so it asks instead whether the snapshot that added the file is an ancestor.
