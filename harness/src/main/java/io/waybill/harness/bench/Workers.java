@@ -26,8 +26,10 @@ final class Workers implements AutoCloseable {
     Workers(RunFolder folder, int count, List<String> jvmOptions) {
         long memory =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long heap = Math.clamp((memory >> 20) / 4 / count, 512, 12_288);
         List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + Math.clamp((memory >> 20) / 4 / count, 512, 12_288) + "m",
+                "-Xmx" + heap + "m",
+                "-Xms" + heap / 2 + "m",
                 "-Djdk.virtualThreadScheduler.parallelism="
                         + Math.max(2, Runtime.getRuntime().availableProcessors() / 2 / count),
                 "-Dorg.slf4j.simpleLogger.defaultLogLevel=error"));

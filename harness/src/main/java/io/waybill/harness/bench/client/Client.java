@@ -2,6 +2,7 @@ package io.waybill.harness.bench.client;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableCommit;
@@ -10,8 +11,6 @@ import org.apache.iceberg.catalog.TableCommit;
 public interface Client extends AutoCloseable {
     /** How much of a table an operation looks at, which tells a client what it can leave out. */
     enum Need {
-        /** A plain append looks at nothing. */
-        NOTHING,
         /** The table as it stands, with the snapshots since the operation's first load. */
         RECENT,
         HISTORY
@@ -22,6 +21,14 @@ public interface Client extends AutoCloseable {
 
     /** Gets hold of a table in order to change it. */
     Table open(Witness witness, Need need);
+
+    /** Appends one file. */
+    default void append(Witness witness, DataFile file) {
+        commit(
+                witness,
+                open(witness, Need.RECENT),
+                table -> table.newAppend().appendFile(file).commit());
+    }
 
     /** Has {@code change} make one commit to an opened table. */
     default void commit(Witness witness, Table table, Consumer<Table> change) {

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableCommit;
@@ -52,13 +53,19 @@ final class NativeClient implements Client {
 
     @Override
     public Table open(Witness witness, Need need) {
-        if (need == Need.NOTHING) {
-            return held(witness.table(), false);
-        }
         WaybillTable table =
                 witness.load(() -> held(witness.table(), true), loaded -> sequenceOf(loaded.currentSnapshot()));
         witness.lookFor(null, table.schema());
         return table;
+    }
+
+    /** Takes no load, if the worker holds the table. */
+    @Override
+    public void append(Witness witness, DataFile file) {
+        commit(
+                witness,
+                held(witness.table(), false),
+                table -> table.newAppend().appendFile(file).commit());
     }
 
     @Override

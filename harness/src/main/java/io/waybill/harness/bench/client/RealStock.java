@@ -37,8 +37,8 @@ final class RealStock implements Client {
     @Override
     public Table open(Witness witness, Need need) {
         BaseTable table = witness.load(() -> loadTable(witness.table()), RealStock::lastSequence);
-        WitnessedTable witnessed = new WitnessedTable(table.operations(), witness, () -> lastSequence(table));
-        witnessed.inspect();
+        WitnessedTable witnessed = new WitnessedTable(table.operations(), witness, () -> lastSequence(table), false);
+
         return new BaseTable(witnessed, table.name(), table.reporter());
     }
 

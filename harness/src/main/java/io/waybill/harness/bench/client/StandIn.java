@@ -13,8 +13,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.metrics.MetricsReport;
@@ -27,12 +29,15 @@ import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A stock client at a fraction of the cost. Iceberg's own library still builds every change and writes every file;
- * what is replaced is its HTTP client, its S3 client, its parsing of whole histories and its polling of thread pools.
+ * A stock client at a fraction of the cost. It has its own HTTP and S3 clients, parses little of each reply, and does
+ * plain appends by itself. Iceberg's library still builds every other change.
  */
 final class StandIn implements Client {
     private static final ExecutorService SAME_THREAD = MoreExecutors.newDirectExecutorService();
     private static final ExecutorService NEW_THREADS = Executors.newVirtualThreadPerTaskExecutor();
+
+    private static final Cache<TableMetadata, OneFileManifest> MANIFESTS =
+            Caffeine.newBuilder().weakKeys().maximumSize(1000).build();
 
     private record Version(String etag, long lastSequence) {}
 
@@ -64,13 +69,35 @@ final class StandIn implements Client {
     public Table open(Witness witness, Need need) {
         int table = witness.table();
         Loaded loaded = witness.load(() -> loadIfChanged(table), Loaded::lastSequence);
-        StandInTable plain = new StandInTable(this, table, layout, io, need == Need.HISTORY ? 0 : witness.firstSeen());
-        WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence);
-        if (need != Need.NOTHING) {
-            plain.adopt(loaded.reply() != null ? loaded.reply() : refresh(table));
-            witnessed.inspect();
+        StandInTable plain = new StandInTable(
+                this,
+                table,
+                layout,
+                io,
+                need == Need.HISTORY ? 0 : witness.firstSeen(),
+                loaded.reply() != null ? loaded.reply() : refresh(table));
+        return witnessed(plain, witness, false);
+    }
+
+    @Override
+    public void append(Witness witness, DataFile file) {
+        int table = witness.table();
+        witness.load(() -> loadIfChanged(table), Loaded::lastSequence);
+        TableReply base = new PlainAppend(this, layout, io, witness, file).run();
+        if (base != null) {
+            StandInTable plain = new StandInTable(this, table, layout, io, witness.firstSeen(), base);
+
+            AppendFiles append = witnessed(plain, witness, true).newAppend().appendFile(file);
+            tune(append);
+            append.commit();
         }
-        return new BaseTable(witnessed, layout.name(table).toString(), report -> report(table, report));
+    }
+
+    private Table witnessed(StandInTable plain, Witness witness, boolean refreshed) {
+        WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence, refreshed);
+
+        return new BaseTable(
+                witnessed, layout.name(witness.table()).toString(), report -> report(witness.table(), report));
     }
 
     @Override
@@ -88,6 +115,12 @@ final class StandIn implements Client {
     public void tune(SnapshotUpdate<?> update) {
         update.writeManifestsWith(SAME_THREAD, 1);
         update.scanManifestsWith(update instanceof AppendFiles ? SAME_THREAD : NEW_THREADS);
+    }
+
+    OneFileManifest manifests(int table) {
+        return MANIFESTS.get(
+                layout.blank(table),
+                blank -> new OneFileManifest(blank.spec(), layout.dataFile(table, 0, 0, Layout.ROWS_PER_FILE)));
     }
 
     TableReply refresh(int table) {
@@ -118,7 +151,7 @@ final class StandIn implements Client {
     }
 
     /** The stock client's queue of reports has no bound. This one drops them when the catalog is far behind. */
-    private void report(int table, MetricsReport report) {
+    void report(int table, MetricsReport report) {
         if (session.reportsMetrics() && pendingReports.tryAcquire()) {
             NEW_THREADS.execute(() -> {
                 String request = ReportMetricsRequestParser.toJson(ReportMetricsRequest.of(report));

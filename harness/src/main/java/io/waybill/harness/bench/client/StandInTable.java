@@ -19,40 +19,39 @@ final class StandInTable implements TableOperations {
     private final Layout layout;
     private final FileIO io;
     private final long since;
-    private @Nullable TableReply unparsed;
-    private TableMetadata current;
+    private TableReply latest;
+    private @Nullable TableMetadata parsed;
 
-    StandInTable(StandIn client, int table, Layout layout, FileIO io, long since) {
+    /** @param since the oldest sequence number whose snapshot is wanted */
+    StandInTable(StandIn client, int table, Layout layout, FileIO io, long since, TableReply loaded) {
         this.client = client;
         this.table = table;
         this.layout = layout;
         this.io = io;
         this.since = since;
-        // Until its first refresh, an append reads only the spec and properties, which no operation changes.
-        this.current = layout.blank(table);
-    }
-
-    synchronized void adopt(TableReply reply) {
-        unparsed = reply.metadataLocation().equals(current.metadataFileLocation()) ? null : reply;
+        this.latest = loaded;
     }
 
     synchronized long lastSequence() {
-        return unparsed != null ? unparsed.lastSequence() : current.lastSequenceNumber();
+        return latest.lastSequence();
     }
 
     @Override
     public synchronized TableMetadata current() {
-        if (unparsed != null) {
-            current = unparsed.metadata(since);
-            unparsed = null;
+        if (parsed == null || !parsed.metadataFileLocation().equals(latest.metadataLocation())) {
+            parsed = latest.metadata(since);
         }
-        return current;
+        return parsed;
     }
 
     @Override
     public TableMetadata refresh() {
         adopt(client.refresh(table));
         return current();
+    }
+
+    private synchronized void adopt(TableReply reply) {
+        latest = reply;
     }
 
     @Override
@@ -68,7 +67,7 @@ final class StandInTable implements TableOperations {
 
     @Override
     public String metadataFileLocation(String fileName) {
-        return layout.location(table) + "/metadata/" + fileName;
+        return layout.metadataPath(table, fileName);
     }
 
     @Override

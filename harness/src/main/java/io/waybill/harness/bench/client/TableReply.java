@@ -6,9 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-import java.util.concurrent.locks.LockSupport;
+import java.util.Set;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
@@ -41,39 +42,56 @@ record TableReply(Body body, String metadataLocation, long lastSequence) {
         }
     }
 
-    /** The table with its head, the snapshots from this sequence number on, and no logs. Only the head has a full summary. */
+    /** The table with its head, the snapshots from this sequence number on, and no logs.  */
     TableMetadata metadata(long since) {
-        try (JsonParser json = JsonUtil.factory().createParser(body.open())) {
-            json.nextToken();
-            while (!"metadata".equals(Objects.requireNonNull(json.nextFieldName(), "The reply has no metadata"))) {
-                json.nextToken();
-                json.skipChildren();
-            }
-            json.nextToken();
-            return TableMetadataParser.fromJson(metadataLocation, trimmed(json, Math.min(since, lastSequence)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private ObjectNode trimmed(JsonParser json, long since) throws IOException {
-        ObjectNode table = JsonUtil.mapper().createObjectNode();
-        for (String field; (field = json.nextFieldName()) != null; ) {
-            json.nextToken();
-            switch (field) {
-                case "snapshots" ->
-                    readSnapshots(json, since, table.path("current-snapshot-id").asLong(), table.putArray(field));
-                case "snapshot-log", "metadata-log" -> json.skipChildren();
-                default -> table.set(field, JsonUtil.mapper().readTree(json));
-            }
-        }
+        ObjectNode table = tree(since, Set.of("snapshot-log", "metadata-log"));
         if (!table.path("snapshots").isEmpty()) {
             // Iceberg insists that the log ends with the head.
             ObjectNode entry = table.putArray("snapshot-log").addObject();
             entry.set("timestamp-ms", table.get("last-updated-ms"));
             entry.set("snapshot-id", table.get("current-snapshot-id"));
         }
-        return table;
+        return TableMetadataParser.fromJson(metadataLocation, table);
+    }
+
+    /** The same as JSON, and without the table's definition. */
+    JsonNode outline(long since) {
+        return tree(since, Set.of("snapshot-log", "metadata-log", "schemas", "partition-specs", "properties"));
+    }
+
+    private ObjectNode tree(long wanted, Set<String> skipped) {
+        long since = Math.min(wanted, lastSequence);
+        try (JsonParser json = open(since)) {
+            json.nextToken();
+            while (!"metadata".equals(Objects.requireNonNull(json.nextFieldName(), "The reply has no metadata"))) {
+                json.nextToken();
+                json.skipChildren();
+            }
+            json.nextToken();
+            ObjectNode table = JsonUtil.mapper().createObjectNode();
+            for (String field; (field = json.nextFieldName()) != null; ) {
+                json.nextToken();
+                if (skipped.contains(field)) {
+                    json.skipChildren();
+                } else if (field.equals("snapshots")) {
+                    readSnapshots(json, since, table.path("current-snapshot-id").asLong(), table.putArray(field));
+                } else {
+                    table.set(field, JsonUtil.mapper().readTree(json));
+                }
+            }
+            return table;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private JsonParser open(long since) throws IOException {
+        try (InputStream whole = body.open()) {
+            byte[] abridged = since > 0 ? Abridger.abridge(whole, since) : new byte[0];
+            return abridged.length > 0
+                    ? JsonUtil.factory().createParser(abridged)
+                    : JsonUtil.factory().createParser(body.open());
+        }
     }
 
     private void readSnapshots(JsonParser json, long since, long head, ArrayNode kept) throws IOException {
@@ -83,8 +101,7 @@ record TableReply(Body body, String metadataLocation, long lastSequence) {
                 kept.add(snapshot);
             }
             if (read % 1000 == 0) {
-                // Nothing preempts a virtual thread, and a long history must not hold up other operations.
-                LockSupport.parkNanos(1);
+                Abridger.giveWay();
             }
         }
     }
@@ -99,14 +116,13 @@ record TableReply(Body body, String metadataLocation, long lastSequence) {
             id = field.equals("snapshot-id") ? json.getLongValue() : id;
             if (sequence < since && id != head) {
                 json.skipChildren();
-            } else if (field.equals("summary") && sequence < lastSequence && id != head) {
-                snapshot.putObject(field)
-                        .set(
-                                "operation",
-                                JsonUtil.mapper().<JsonNode>readTree(json).get("operation"));
             } else {
                 snapshot.set(field, JsonUtil.mapper().readTree(json));
             }
+        }
+        if (since == 0 && id != head && snapshot.get("summary") instanceof ObjectNode summary) {
+            // A whole history is wanted only for its ids and times.
+            summary.retain("operation");
         }
         return sequence < since && id != head ? null : snapshot;
     }

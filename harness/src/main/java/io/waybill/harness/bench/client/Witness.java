@@ -40,8 +40,14 @@ public final class Witness {
 
     /** Looks for the change in a loaded table, and ends the operation if it is there unacknowledged. */
     void lookFor(@Nullable Snapshot own, Schema schema) {
-        sequence = own == null ? sequence : own.sequenceNumber();
-        if (!acknowledged && (own != null || schema.asStruct().field(Layout.columnOf(operation)) != null)) {
+        if (own != null || schema.asStruct().field(Layout.columnOf(operation)) != null) {
+            found(own == null ? 0 : own.sequenceNumber());
+        }
+    }
+
+    void found(long itsSequence) {
+        sequence = itsSequence;
+        if (!acknowledged) {
             acknowledge(sequence);
             throw new Interruption.Landed();
         }

@@ -6,20 +6,36 @@ import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
 
-/**
- * A stock client's table that shows each load and acknowledgment to a witness, and keeps one snapshot id.
- *
- * @param lastSequence the last sequence number in the latest reply
- */
-record WitnessedTable(TableOperations table, Witness witness, LongSupplier lastSequence) implements TableOperations {
+/** A stock client's table that shows each load and acknowledgment to a witness, and keeps one snapshot id. */
+final class WitnessedTable implements TableOperations {
+    private final TableOperations table;
+    private final Witness witness;
+    private final LongSupplier lastSequence;
+    private boolean refreshed;
+
+    /**
+     * @param lastSequence the last sequence number in the latest reply
+     * @param refreshed whether the load with which the library begins a commit has been made already
+     */
+    WitnessedTable(TableOperations table, Witness witness, LongSupplier lastSequence, boolean refreshed) {
+        this.table = table;
+        this.witness = witness;
+        this.lastSequence = lastSequence;
+        this.refreshed = refreshed;
+        inspect();
+    }
+
     @Override
     public TableMetadata refresh() {
-        witness.load(table::refresh, TableMetadata::lastSequenceNumber);
-        inspect();
+        if (!refreshed) {
+            witness.load(table::refresh, TableMetadata::lastSequenceNumber);
+            inspect();
+        }
+        refreshed = false;
         return current();
     }
 
-    void inspect() {
+    private void inspect() {
         witness.lookFor(current().snapshot(witness.snapshotId()), current().schema());
     }
 

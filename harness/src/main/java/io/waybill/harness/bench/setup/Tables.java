@@ -52,7 +52,7 @@ public final class Tables {
     }
 
     private void register(int table, Session session) {
-        String file = layout.location(table) + "/metadata/00000-" + UUID.randomUUID() + ".gz.metadata.json";
+        String file = layout.metadataPath(table, "00000-" + UUID.randomUUID() + ".gz.metadata.json");
         try (OutputStream out = new GZIPOutputStream(io.newOutputFile(file).createOrOverwrite(), 1 << 14);
                 JsonGenerator json = JsonUtil.mapper().createGenerator(out)) {
             writeMetadata(table, json);
@@ -120,7 +120,7 @@ public final class Tables {
         StaticTableOperations operations = new StaticTableOperations(blank, io, null) {
             @Override
             public String metadataFileLocation(String fileName) {
-                return layout.location(table) + "/metadata/" + fileName;
+                return layout.metadataPath(table, fileName);
             }
         };
         AppendFiles append = new BaseTable(operations, "new")

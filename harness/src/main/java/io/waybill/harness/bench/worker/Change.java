@@ -102,7 +102,7 @@ record Change(
                 files.stream().map(file -> Layout.fileOf(file.location())).toList());
     }
 
-    private DataFile newFile() {
+    DataFile newFile() {
         long rows = operation == Operation.COMPACTION
                 ? files.stream().mapToLong(DataFile::recordCount).sum()
                 : Layout.ROWS_PER_FILE;

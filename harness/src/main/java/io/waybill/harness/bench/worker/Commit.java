@@ -69,10 +69,12 @@ final class Commit implements Errand {
     }
 
     private void send() {
+        Part part = parts.getFirst();
         if (operation() == Operation.MULTI_TABLE) {
             sendTransaction();
+        } else if (operation() == Operation.APPEND && planned == null) {
+            client.append(part.witness(), part.change().newFile());
         } else {
-            Part part = parts.getFirst();
             client.commit(
                     part.witness(),
                     planned != null ? planned : open(part),
@@ -93,12 +95,7 @@ final class Commit implements Errand {
     }
 
     private Table open(Part part) {
-        Need need = switch (operation()) {
-            case APPEND -> Need.NOTHING;
-            case EXPIRE -> Need.HISTORY;
-            default -> Need.RECENT;
-        };
-        return client.open(part.witness(), need);
+        return client.open(part.witness(), operation() == Operation.EXPIRE ? Need.HISTORY : Need.RECENT);
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class Crew implements AutoCloseable {
     /** All workers together stay within the open files that a process is commonly allowed. */
     private static final int CONNECTIONS = 12_000;
 
-    private static final int TABLES_KEPT = 20_000;
+    private static final int TABLES_KEPT = 10_000;
 
     private record Worker(int group, int place) {}
 
@@ -89,7 +89,7 @@ public final class Crew implements AutoCloseable {
             return Clients.standIn(
                     clients.session(number, group.habits(), Math.clamp(CONNECTIONS / everyone, 4, 100)), layout, io);
         }
-        return clients.waybill(group.habits(), Math.clamp(TABLES_KEPT / everyone, 16, 1000), layout, io);
+        return clients.waybill(group.habits(), Math.clamp(TABLES_KEPT / everyone, 12, 1000), layout, io);
     }
 
     @Override

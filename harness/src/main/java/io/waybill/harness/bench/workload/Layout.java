@@ -2,9 +2,6 @@ package io.waybill.harness.bench.workload;
 
 import io.waybill.harness.bench.workload.Workload.Range;
 import io.waybill.harness.bench.workload.Workload.TableSet;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -122,6 +119,10 @@ public final class Layout {
         return root + "/t" + table;
     }
 
+    public String metadataPath(int table, String fileName) {
+        return location(table) + "/metadata/" + fileName;
+    }
+
     /** Metadata with the table's starting schema, spec and properties, and nothing else of its own. */
     public TableMetadata blank(int table) {
         return blanks.computeIfAbsent(shapes.get(table).columns(), columns -> {
@@ -145,11 +146,7 @@ public final class Layout {
 
     /** Writes a placeholder, since no catalog reads rows. */
     public void write(FileIO io, int table, long file) {
-        try (OutputStream out = io.newOutputFile(path(table, file)).createOrOverwrite()) {
-            out.write(CONTENT);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        Blobs.write(io, path(table, file), CONTENT);
     }
 
     public DataFile dataFile(int table, long file, int partition, long rows) {
