@@ -1,6 +1,7 @@
 package io.waybill.catalog.simulation;
 
 import static io.waybill.catalog.simulation.Weather.Fault.LAGGING_REPLICA;
+import static io.waybill.catalog.simulation.Weather.Fault.PREEMPTION;
 import static io.waybill.catalog.simulation.Weather.Fault.REORDERED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.REPEATED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.UNKNOWN_OUTCOME;
@@ -89,7 +90,6 @@ final class SimulatedLedger implements Ledger {
         return synced;
     }
 
-    /** Threads switch only where they block, so the rows are given a chance to move before each read. */
     @Override
     public Rows rows() {
         return new Rows() {
@@ -131,10 +131,14 @@ final class SimulatedLedger implements Ledger {
 
     @Override
     public long now() {
-        return replica.timeMillis();
+        return drifted().timeMillis();
     }
 
+    /** Threads switch only where they wait, so every read is a chance for other threads, and the rows, to move on. */
     private Replica drifted() {
+        if (world.weather.strikes(PREEMPTION) && SteppedThread.mayWait()) {
+            node.sleep(scheduler.delay(2));
+        }
         if (readers == 0 && isFollowing() && replica.appliedIndex() < world.log.lastIndex() && scheduler.chance(0.2)) {
             applyThrough(replica.appliedIndex() + 1);
         }

@@ -2,7 +2,6 @@ package io.waybill.catalog.simulation;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 
-import java.lang.reflect.Constructor;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -17,7 +16,7 @@ final class SteppedThread {
 
     private SteppedThread(Runnable task, Executor scheduler, Consumer<Throwable> onFailure) {
         this.scheduler = scheduler;
-        this.thread = virtualThreadsOn(this::wake)
+        this.thread = Jdk.virtualThreadsOn(this::wake)
                 .uncaughtExceptionHandler((_, e) -> onFailure.accept(e))
                 .unstarted(task);
     }
@@ -25,6 +24,11 @@ final class SteppedThread {
     /** @param scheduler is given each step once the thread is ready for it */
     static void start(Runnable task, Executor scheduler, Consumer<Throwable> onFailure) {
         new SteppedThread(task, scheduler, onFailure).thread.start();
+    }
+
+    /** Whether the caller is such a thread and holds no monitor, at which others would block out of the scheduler's sight. */
+    static boolean mayWait() {
+        return Thread.currentThread().isVirtual() && !Jdk.holdsMonitor();
     }
 
     private void wake(Runnable continuation) {
@@ -58,17 +62,6 @@ final class SteppedThread {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new IllegalStateException(e);
-        }
-    }
-
-    /** The JDK has no public way to choose a scheduler. This one needs {@code --add-opens java.base/java.lang}. */
-    private static Thread.Builder virtualThreadsOn(Executor scheduler) {
-        try {
-            Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
-            constructor.setAccessible(true);
-            return (Thread.Builder) constructor.newInstance(scheduler);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("This JDK cannot run virtual threads on another scheduler", e);
         }
     }
 }

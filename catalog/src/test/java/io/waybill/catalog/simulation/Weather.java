@@ -17,6 +17,8 @@ final class Weather {
         FAILED_BLOB_CALL,
         /** A node that is not the table's owner serves a request as if it were. */
         SECOND_OWNER,
+        /** A thread is put aside in the middle of its work, as it reads the ledger. */
+        PREEMPTION,
         LOST_REPLY,
         /** A copy of a request arrives on its own, at once or long after. */
         REPEATED_REQUEST
@@ -32,9 +34,14 @@ final class Weather {
         this.scheduler = scheduler;
         for (Fault fault : Fault.values()) {
             double rate = RATES[scheduler.random.nextInt(RATES.length)];
-            // One request makes many calls to storage.
             rates.put(
-                    fault, fault == Fault.FAILED_BLOB_CALL ? rate / 5 : fault == Fault.SECOND_OWNER ? rate * 3 : rate);
+                    fault,
+                    switch (fault) {
+                        case FAILED_BLOB_CALL -> rate / 5; // One request makes many calls.
+                        case PREEMPTION -> rate / 3;
+                        case SECOND_OWNER -> rate * 3;
+                        default -> rate;
+                    });
         }
     }
 
