@@ -55,6 +55,7 @@ final class Engine implements AutoCloseable {
     private static final Field LEADER_HEARD_AT = field("lastLeaderTimestamp");
 
     static {
+        Signals.loadJRaftWithoutLosingUsr2();
         ThreadPoolsFactory.registerThreadPool(GROUP, THREADS);
     }
 

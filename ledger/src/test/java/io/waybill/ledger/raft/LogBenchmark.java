@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
  * Measures the log alone, on three processes, with all commands proposed by the two followers.
  *
  * <p>Arguments: an empty directory, the first of six ports, then steps {@code FAULT:RATE:SECONDS}. A rate of 0 is as fast
- * as possible. The fault is {@code none}, or {@code KILL}, {@code STOP} or {@code cut} for the leader, a second in.
+ * as possible. The fault is {@code none}, or {@code KILL}, {@code wipe}, {@code STOP} or {@code cut} for the leader, a second in. With {@code stale} the store refuses every command at once, which leaves the cost of the log alone.
  */
 final class LogBenchmark {
     private static final int TABLES = 30_000;
@@ -83,7 +83,8 @@ final class LogBenchmark {
         Thread.sleep(1000);
         String fault = step.substring(0, step.indexOf(':'));
         switch (fault) {
-            case "KILL", "STOP" -> signal(leader, fault);
+            case "KILL", "wipe" -> signal(leader, "KILL");
+            case "STOP" -> signal(leader, "STOP");
             case "cut" -> leader.send("cut");
             default -> {}
         }
@@ -91,12 +92,23 @@ final class LogBenchmark {
             System.out.println(step + "  " + follower.replies.readLine());
         }
         switch (fault) {
-            case "KILL" -> nodes.set(place, spawn(args, place));
+            case "KILL", "wipe" -> nodes.set(place, restart(args, place, fault.equals("wipe")));
             case "STOP" -> signal(leader, "CONT");
             case "cut" -> leader.send("cut");
             default -> {}
         }
         Thread.sleep(1000);
+    }
+
+    private static Child restart(String[] args, int place, boolean empty) throws IOException {
+        if (empty) {
+            TestCluster.delete(Path.of(args[0], "node" + place));
+        }
+        long start = System.nanoTime();
+        Child node = spawn(args, place);
+        node.ask("leader");
+        System.out.printf("  serving again after %.1f s%n", (System.nanoTime() - start) / 1e9);
+        return node;
     }
 
     private static void signal(Child node, String name) throws Exception {
@@ -124,7 +136,8 @@ final class LogBenchmark {
         RaftLedger ledger =
                 RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
                         .mayReach(_ -> !cut));
-        if (ledger.rows().get(head(0)) == null && place == 0) {
+        ledger.sync().join();
+        if (place == 0 && ledger.rows().get(head(0)) == null) {
             List<Edit> tables = IntStream.range(0, TABLES)
                     .<Edit>mapToObj(table -> new Edit.Put(head(table), new byte[0]))
                     .toList();
@@ -139,13 +152,14 @@ final class LogBenchmark {
                         ledger.sync().thenApply(_ -> ledger.status().leader()).join());
             } else {
                 String[] step = line.split(":", -1);
-                IO.println(drive(ledger, Integer.parseInt(step[1]) / 2, Integer.parseInt(step[2])));
+                IO.println(drive(
+                        ledger, step[0].equals("stale"), Integer.parseInt(step[1]) / 2, Integer.parseInt(step[2])));
             }
         }
     }
 
     /** At a given rate, commands are timed from when they were due. */
-    private static String drive(RaftLedger ledger, int rate, int seconds) throws InterruptedException {
+    private static String drive(RaftLedger ledger, boolean stale, int rate, int seconds) throws InterruptedException {
         Histogram commits = new ConcurrentHistogram(3);
         Histogram reads = new ConcurrentHistogram(3);
         Semaphore room = new Semaphore(MAX_IN_FLIGHT);
@@ -160,13 +174,14 @@ final class LogBenchmark {
             room.acquire();
             long due = rate == 0 ? System.nanoTime() : start + n * SECONDS.toNanos(1) / rate;
             LockSupport.parkNanos(due - System.nanoTime());
-            var _ = ledger.propose(command(random)).whenComplete((verdict, _) -> {
-                long now = System.nanoTime();
-                commits.recordValue(Math.max(0, now - due) / 1000);
-                longestGap.accumulateAndGet(now - lastDone.getAndSet(now), Math::max);
-                failed.addAndGet(verdict instanceof Verdict.Applied ? 0 : 1);
-                room.release();
-            });
+            var _ = ledger.propose(stale ? stale(command(random)) : command(random))
+                    .whenComplete((verdict, _) -> {
+                        long now = System.nanoTime();
+                        commits.recordValue(Math.max(0, now - due) / 1000);
+                        longestGap.accumulateAndGet(now - lastDone.getAndSet(now), Math::max);
+                        failed.addAndGet((stale ? new Verdict.Stale() : new Verdict.Applied()).equals(verdict) ? 0 : 1);
+                        room.release();
+                    });
             if (n % 10 == 0) {
                 long asked = System.nanoTime();
                 var _ = ledger.sync().thenRun(() -> reads.recordValue((System.nanoTime() - asked) / 1000));
@@ -203,6 +218,10 @@ final class LogBenchmark {
                 new Command.Claim(key, random.nextLong(), noise(random, 32)),
                 List.of(new Condition.StartsWith(head(table), new byte[0])),
                 List.of(new Edit.Put(head(table), noise(random, 300)), new Edit.Put(snapshot, noise(random, 800))));
+    }
+
+    private static Command stale(Command command) {
+        return new Command(null, List.of(new Condition.Absent(head(0))), command.edits());
     }
 
     private static byte[] head(int table) {
