@@ -76,7 +76,8 @@ final class Reads {
             joinable = null;
             while (!groups.isEmpty() && System.nanoTime() - groups.getFirst().startedAt > config.patience.toNanos()) {
                 Group late = groups.remove();
-                String why = late.index == UNKNOWN ? "No majority of the nodes answered" : "This node did not catch up";
+                boolean behind = late.index != UNKNOWN || (backlog.isLong() && leadership.leaderInTouch() != null);
+                String why = behind ? "This node did not catch up" : "No majority of the nodes answered";
                 fail(late, why + " within " + config.patience.toSeconds() + " s");
             }
         }

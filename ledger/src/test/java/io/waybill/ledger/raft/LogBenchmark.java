@@ -136,6 +136,7 @@ final class LogBenchmark {
         RaftLedger ledger =
                 RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
                         .mayReach(_ -> !cut));
+        TestCluster.await().until(() -> ledger.status().ready());
         ledger.sync().join();
         if (place == 0 && ledger.rows().get(head(0)) == null) {
             List<Edit> tables = IntStream.range(0, TABLES)
