@@ -1,7 +1,9 @@
 package io.waybill.harness.faults.history;
 
 import java.util.Collection;
+import java.util.Deque;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -10,7 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * @param violations those that a client or a fault could see for itself; the checker finds the rest
  */
 public record History(
-        Collection<Call> calls,
+        Deque<Call> calls,
         Collection<Sighting> sightings,
         Collection<Write> writes,
         Collection<Cut> cuts,
@@ -19,7 +21,7 @@ public record History(
 
     public History() {
         this(
-                new ConcurrentLinkedQueue<>(),
+                new ConcurrentLinkedDeque<>(),
                 ConcurrentHashMap.newKeySet(),
                 new ConcurrentLinkedQueue<>(),
                 new ConcurrentLinkedQueue<>(),

@@ -63,6 +63,7 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
         load().expireSnapshots()
                 .expireOlderThan(System.currentTimeMillis() - KEPT_HISTORY.toMillis())
                 .retainLast(20)
+                .planWith(RowFiles.THIS_THREAD)
                 .commit();
     }
 
@@ -76,6 +77,8 @@ record LibraryWriter(String client, Catalog catalog, Site site, String name, Ran
 
     private static Belief commit(Table table, SnapshotUpdate<?> update, DataFile written) {
         try {
+            update.scanManifestsWith(RowFiles.THIS_THREAD);
+            update.writeManifestsWith(RowFiles.THIS_THREAD, 1);
             update.commit();
             return Belief.ACKNOWLEDGED;
         } catch (RuntimeException e) {

@@ -54,7 +54,7 @@ public final class Load {
 
     static {
         // The client libraries log each failure with a stack trace, and here failures are the point.
-        List.of("org.apache", "io.vertx", "io.waybill.client")
+        List.of("org.apache", "io.vertx", "io.waybill.client", "io.waybill.storage")
                 .forEach(name -> System.setProperty("org.slf4j.simpleLogger.log." + name, "off"));
     }
 
@@ -181,7 +181,7 @@ public final class Load {
                 .commit();
     }
 
-    /** Iceberg's expiry leaks streams, which would use up the connection pool of its own S3 client and stall the load. */
+    /** The load uses the cheap S3 client, and the final reading uses Iceberg's own. */
     private static List<Catalog> connect(Class<? extends Catalog> kind, String uri, int count) {
         Map<String, String> properties = Map.of("uri", uri, "io-impl", LeanS3FileIO.class.getName());
         return Stream.generate(() -> CatalogUtil.loadCatalog(kind.getName(), "faults", properties, null))

@@ -90,7 +90,11 @@ record RawWriter(Catalog catalog, Site site, RandomGenerator random) {
         Table table = catalog.loadTable(site.identifier(name));
         DataFile file = write(table, row);
         BaseTransaction draft = (BaseTransaction) table.newTransaction();
-        draft.newFastAppend().appendFile(file).commit();
+        draft.newFastAppend()
+                .appendFile(file)
+                .scanManifestsWith(RowFiles.THIS_THREAD)
+                .writeManifestsWith(RowFiles.THIS_THREAD, 1)
+                .commit();
         TableCommit commit = TableCommit.create(site.identifier(name), draft.startMetadata(), draft.currentMetadata());
         Snapshot snapshot = draft.currentMetadata().currentSnapshot();
         List<String> files = new ArrayList<>(List.of(file.location(), snapshot.manifestListLocation()));

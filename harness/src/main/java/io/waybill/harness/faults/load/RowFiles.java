@@ -3,12 +3,14 @@ package io.waybill.harness.faults.load;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -31,6 +33,9 @@ final class RowFiles {
             Types.NestedField.required(2, "row", Types.StringType.get()));
     static final PartitionSpec SPEC =
             PartitionSpec.builderFor(SCHEMA).identity("part").build();
+
+    /** In Iceberg's shared pool, a few operations that sleep between retries would stall all the others. */
+    static final ExecutorService THIS_THREAD = MoreExecutors.newDirectExecutorService();
 
     private RowFiles() {}
 
@@ -60,7 +65,7 @@ final class RowFiles {
     }
 
     static List<DataFile> plan(TableScan scan) {
-        return drain(CloseableIterable.transform(scan.planFiles(), FileScanTask::file));
+        return drain(CloseableIterable.transform(scan.planWith(THIS_THREAD).planFiles(), FileScanTask::file));
     }
 
     static <T> List<T> drain(CloseableIterable<T> items) {

@@ -56,7 +56,8 @@ public final class Stage {
         require(
                 node,
                 "commit",
-                () -> history.calls().stream()
+                () -> history.calls().reversed().stream()
+                        .takeWhile(call -> call.ended() > since)
                         .anyMatch(call -> call.sent() > since
                                 && call.node().equals(node.uri())
                                 && call.succeeded()
