@@ -9,7 +9,6 @@ import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,12 +69,17 @@ final class Lane {
     }
 
     synchronized Tip tip() {
+        // A refusal's table does not count: if it is out of date, refusals would hand it on to each other for ever.
+        List<Link> versions =
+                undecided.stream().filter(link -> link.edits != null).toList();
         Overlay rows = new Overlay(
                 ledger.rows(),
-                undecided.stream().map(Link::edits).filter(Objects::nonNull).toList());
-        return undecided.isEmpty()
-                ? new Tip(committed(), rows, null, generation)
-                : new Tip(undecided.getLast().table, rows, undecided.getLast().step, generation);
+                versions.stream().map(link -> requireNonNull(link.edits)).toList());
+        return new Tip(
+                versions.isEmpty() ? committed() : versions.getLast().table,
+                rows,
+                undecided.isEmpty() ? null : undecided.getLast().step,
+                generation);
     }
 
     /** Waits while the queue is full. */
