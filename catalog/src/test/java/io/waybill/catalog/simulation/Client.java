@@ -55,8 +55,9 @@ final class Client {
 
     void act() {
         world.outside.sleep(scheduler.delay(5));
-        // The first table is the hot one.
-        scheduler.pick(actions).accept(scheduler.chance(0.5) ? World.NAMES.getFirst() : scheduler.pick(World.NAMES));
+        scheduler
+                .pick(actions)
+                .accept(scheduler.chance(world.heat) ? World.NAMES.getFirst() : scheduler.pick(World.NAMES));
     }
 
     void create(String name) {

@@ -32,6 +32,8 @@ final class SimulatedLedger implements Ledger {
     private final Replica replica = Replica.inMemory();
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Runnable> waiters = new ArrayList<>();
+    private final double tripMillis;
+    private final double pauseMillis;
     private int readers;
     private long lastArrivalNanos;
     private long stalledUntilMillis;
@@ -42,9 +44,11 @@ final class SimulatedLedger implements Ledger {
         this.world = world;
         this.scheduler = world.scheduler;
         this.node = node;
+        tripMillis = scheduler.pick(List.of(0.3, 1.0, 8.0));
+        pauseMillis = scheduler.pick(List.of(0.3, 3.0));
         applyThrough(scheduler.random.nextInt(world.log.lastIndex() + 1));
         stalledUntilMillis = scheduler.millis() + scheduler.delay(20).toMillis();
-        world.log.follow(_ -> node.schedule(scheduler.delay(1), this::catchUp));
+        world.log.follow(_ -> node.schedule(scheduler.delay(tripMillis), this::catchUp));
     }
 
     void cutOff(Duration time) {
@@ -137,7 +141,7 @@ final class SimulatedLedger implements Ledger {
     /** Threads switch only where they wait, so every read is a chance for other threads, and the rows, to move on. */
     private Replica drifted() {
         if (world.weather.strikes(PREEMPTION) && SteppedThread.mayWait()) {
-            node.sleep(scheduler.delay(2));
+            node.sleep(scheduler.delay(pauseMillis));
         }
         if (readers == 0 && isFollowing() && replica.appliedIndex() < world.log.lastIndex() && scheduler.chance(0.2)) {
             applyThrough(replica.appliedIndex() + 1);
@@ -149,8 +153,8 @@ final class SimulatedLedger implements Ledger {
         if (world.weather.strikes(REORDERED_COMMAND)) {
             return scheduler.delay(20);
         }
-        lastArrivalNanos =
-                Math.max(lastArrivalNanos, node.nanoTime() + scheduler.delay(1).toNanos());
+        lastArrivalNanos = Math.max(
+                lastArrivalNanos, node.nanoTime() + scheduler.delay(tripMillis).toNanos());
         return Duration.ofNanos(lastArrivalNanos - node.nanoTime());
     }
 
@@ -161,7 +165,7 @@ final class SimulatedLedger implements Ledger {
     /** Runs a task once the replica has all that is in the log now. */
     private void onceCaughtUp(Runnable wake) {
         waiters.add(wake);
-        node.schedule(scheduler.delay(0.5), this::catchUp);
+        node.schedule(scheduler.delay(tripMillis), this::catchUp);
     }
 
     private void catchUp() {

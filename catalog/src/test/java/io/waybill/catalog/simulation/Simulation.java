@@ -17,8 +17,7 @@ final class Simulation {
     record Result(String trace, Multiset<String> coverage) {}
 
     private static final int BURSTS = 3;
-    private static final int CLIENTS = 5;
-    private static final int ACTIONS = 5;
+    private static final int ACTIONS_PER_BURST = 24;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
     private static final List<Duration> GAPS = List.of(
             Duration.ofMinutes(4),
@@ -39,7 +38,7 @@ final class Simulation {
         List<Attempt> attempts = new ArrayList<>();
         checker = new ReplyChecker(world, new Truth(world, new LogChecker(world, attempts)));
         cluster = new Cluster(world, decorator);
-        clients = IntStream.range(0, CLIENTS)
+        clients = IntStream.range(0, scheduler.pick(List.of(3, 6, 12, 24)))
                 .mapToObj(n -> "client" + n)
                 .map(name -> new Client(world, new Session(world, cluster, checker, attempts, name), name))
                 .toList();
@@ -62,7 +61,7 @@ final class Simulation {
         cluster.sweep();
         idle();
         checker.allNodesKnow(lastTick);
-        finish(start(clients, client -> IntStream.range(0, 2).forEach(_ -> client.retryLate())));
+        finish(start(clients.subList(0, 3), client -> IntStream.range(0, 3).forEach(_ -> client.retryLate())));
         return new Result(scheduler.traceHash(), world.coverage);
     }
 
@@ -76,8 +75,9 @@ final class Simulation {
     private void burst() {
         world.weather.setFaulty(true);
         double strikeChance = scheduler.pick(List.of(0.0, 0.05, 0.3));
-        CompletableFuture<Void> work =
-                start(clients, client -> IntStream.range(0, ACTIONS).forEach(_ -> client.act()));
+        CompletableFuture<Void> work = start(
+                clients,
+                client -> IntStream.range(0, ACTIONS_PER_BURST / clients.size()).forEach(_ -> client.act()));
         for (int round = 0; round < 40 && !scheduler.runUntil(work::isDone, scheduler.delay(40)); round++) {
             if (scheduler.chance(strikeChance)) {
                 cluster.strike();

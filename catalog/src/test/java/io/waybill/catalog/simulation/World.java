@@ -23,9 +23,13 @@ final class World {
     /** What happened how often, to show that a run that passed was not an empty one. */
     final Multiset<String> coverage = TreeMultiset.create();
 
+    /** The share of work that goes to the first table. */
+    final double heat;
+
     World(long seed) {
         scheduler = new Scheduler(seed);
         weather = new Weather(scheduler);
+        heat = scheduler.pick(List.of(0.0, 0.5, 0.95));
         log = new SimulatedLog(scheduler);
         outside = scheduler.new Machine();
     }
