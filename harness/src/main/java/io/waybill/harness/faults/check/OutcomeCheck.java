@@ -15,9 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Checks that each request has one outcome, and that the outcome is the truth. */
 final class OutcomeCheck {
+    private static final Pattern LOCATION = Pattern.compile("(\\S+://\\S+) does not exist");
+
     private final Map<String, List<Call>> copies;
     private final SetMultimap<String, String> requestsByPayload = HashMultimap.create();
     private final Lineage lineage;
@@ -42,6 +46,7 @@ final class OutcomeCheck {
                 Call first = settled.getFirst();
                 settled.forEach(later -> compare(first, later));
                 checkKeyAge(first);
+                checkGrounds(first);
                 first.parts().forEach(part -> checkRefusal(first, part));
             }
         }
@@ -78,6 +83,16 @@ final class OutcomeCheck {
         boolean refusedForAge = error.contains("KeyExpired") || error.contains("future");
         if (refusedForAge != (call.keyAgeHours() >= 24)) {
             found.accept(Promise.KEY_LIFETIME.broken("%s", call));
+        }
+    }
+
+    /** The load's commits are well-formed and its tables exist. But a late copy's files may have been deleted since. */
+    private void checkGrounds(Call call) {
+        if (call.refused() && call.result().status() != 409 && !call.parts().isEmpty()) {
+            Matcher file = LOCATION.matcher(call.result().error());
+            if (!file.find() || state.fileExists().test(file.group(1))) {
+                found.accept(Promise.NO_FALSE_REFUSAL.broken("%s", call));
+            }
         }
     }
 

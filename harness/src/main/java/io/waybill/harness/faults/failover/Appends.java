@@ -7,13 +7,16 @@ import io.waybill.harness.faults.history.Answer;
 import io.waybill.harness.faults.history.Message;
 import io.waybill.harness.faults.wire.Network;
 import java.net.URI;
+import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The cheapest commits that a client can make, so that the time measured is the catalog's. */
 final class Appends {
     private static final String TABLES = "/v1/namespaces/failover/tables";
 
     private final Network network;
+    private final Queue<String> failures = new ConcurrentLinkedQueue<>();
     private final String warehouse;
     private final Multiset<Integer> acknowledged = ConcurrentHashMultiset.create();
 
@@ -35,15 +38,19 @@ final class Appends {
                 {"data-files": [{"spec-id": 0, "content": "data", "file-path": "%s/%s.parquet", "file-format": "parquet",
                   "partition": [], "file-size-in-bytes": 1, "record-count": 1}]}""".formatted(warehouse, UUID.randomUUID()))
                 .keyed();
-        if (network.send(first, message).succeeded() || network.settle(message).succeeded()) {
+        Answer answer = network.send(first, message);
+        answer = answer.settled() ? answer : network.settle(message);
+        if (answer.succeeded()) {
             acknowledged.add(table);
+        } else {
+            failures.add(answer.status() + " " + answer.text());
         }
     }
 
-    /** Fails unless exactly this many were acknowledged, and each is in its table once. */
-    void verify(long sent) {
-        if (acknowledged.size() != sent) {
-            throw new Failure("Only " + acknowledged.size() + " of " + sent + " appends were acknowledged.");
+    /** Fails unless every append was acknowledged, and is in its table once. */
+    void verify() {
+        if (!failures.isEmpty()) {
+            throw new Failure(failures.size() + " appends failed, the first with " + failures.peek());
         }
         acknowledged.forEachEntry((table, count) -> {
             long rows = require(Message.of("GET", TABLES + "/t" + table + "?snapshots=refs"))

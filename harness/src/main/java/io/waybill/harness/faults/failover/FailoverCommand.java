@@ -44,7 +44,9 @@ public final class FailoverCommand implements Callable<Integer> {
     }
 
     private void measure(Trials trials) {
-        System.out.printf("Elections in %d s with no fault: %d%n", CALM.toSeconds(), trials.electionsDuring(CALM));
+        System.out.printf(
+                "Elections with no fault: %d in the first %d s, and %d in as long again%n",
+                trials.electionsDuring(CALM), CALM.toSeconds(), trials.electionsDuring(CALM));
         for (Action action : Action.values()) {
             print(action + " the leader, longest gap", () -> trials.gap(action, true));
             print(action + " another owner, longest gap", () -> trials.gap(action, false));

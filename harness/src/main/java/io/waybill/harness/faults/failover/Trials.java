@@ -40,7 +40,6 @@ final class Trials {
     private final History history;
     private final Appends appends;
     private final int rate;
-    private long sent;
 
     Trials(LocalCluster cluster, Network network, History history, int rate) {
         this.cluster = cluster;
@@ -94,7 +93,7 @@ final class Trials {
     }
 
     void verify() {
-        appends.verify(sent);
+        appends.verify();
     }
 
     private void sendBurst(Runnable onceSent) {
@@ -117,7 +116,7 @@ final class Trials {
 
     private void send(ExecutorService clients, int table) {
         URI node = network.anyNode();
-        sent++;
+
         clients.execute(() -> appends.append(table, node));
     }
 

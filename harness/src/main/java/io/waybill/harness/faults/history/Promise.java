@@ -9,6 +9,7 @@ public enum Promise {
     AT_MOST_ONCE("A commit takes effect at most once"),
     SAME_OUTCOME("A retry gets the original outcome"),
     REFUSAL_IS_FINAL("A refused commit never lands"),
+    NO_FALSE_REFUSAL("A sound commit lands, or meets a conflict"),
     KEY_LIFETIME("Keys are good for 24 hours, then refused"),
     LINEAR_HISTORY("Each table has one linear history"),
     WHOLE_TRANSACTIONS("Transactions are all-or-nothing"),

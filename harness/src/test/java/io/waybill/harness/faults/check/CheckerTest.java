@@ -147,6 +147,14 @@ class CheckerTest {
     }
 
     @Test
+    void aSoundCommitIsNotCalledMalformed() {
+        change("r", 0, 1, error(400, "File s3://w/f does not exist"), part("a", 10));
+        assertBroken();
+        files.add("s3://w/f");
+        assertBroken(Promise.NO_FALSE_REFUSAL);
+    }
+
+    @Test
     void aFreshKeyDoesNotExpire() {
         change("r", 0, 1, error(422, "IdempotencyKeyExpiredException"));
         assertBroken(KEY_LIFETIME);
