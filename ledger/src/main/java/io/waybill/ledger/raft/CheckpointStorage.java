@@ -1,22 +1,54 @@
 package io.waybill.ledger.raft;
 
+import com.alipay.sofa.jraft.error.RetryAgainException;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.storage.io.FileReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotWriter;
+import com.alipay.sofa.jraft.util.ByteBufferCollector;
 import com.google.common.io.MoreFiles;
+import com.google.protobuf.UnsafeByteOperations;
+import io.waybill.ledger.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Set;
 
-/** Lets a copy of the leader's checkpoint go on from where an election or a crash interrupted it. */
+/** Copies the leader's checkpoint quickly, and goes on from where an election or a crash interrupted that. */
 final class CheckpointStorage extends LocalSnapshotStorage {
+    static final int CHUNK_BYTES = 2 << 20;
+
+    private static final Internal<FileService, ?> READERS = Internal.of(FileService.class, "fileReaderMap", Map.class);
+
     private final NodeOptions options;
 
     CheckpointStorage(NodeOptions options) {
         super(options.getSnapshotUri(), null, options.getRaftOptions());
         this.options = options;
+    }
+
+    /** Serves a piece of a file. JRaft would grow its buffer a kilobyte at a time, and manage 7 MB/s. */
+    static GetFileResponse read(GetFileRequest request) {
+        Map<?, ?> readers = (Map<?, ?>) READERS.get(FileService.getInstance());
+        if (!(readers.get(request.getReaderId()) instanceof FileReader reader)) {
+            throw new UnavailableException("That checkpoint is no longer on offer");
+        }
+        try {
+            ByteBufferCollector chunk = ByteBufferCollector.allocate(Math.clamp(request.getCount(), 1, CHUNK_BYTES));
+            int size = reader.readFile(chunk, request.getFilename(), request.getOffset(), request.getCount());
+            return GetFileResponse.newBuilder()
+                    .setReadSize(size)
+                    .setEof(size == FileReader.EOF)
+                    .setData(UnsafeByteOperations.unsafeWrap(chunk.getBuffer().flip()))
+                    .build();
+        } catch (IOException | RetryAgainException e) {
+            throw new UnavailableException("Cannot read the checkpoint: " + e);
+        }
     }
 
     @Override

@@ -22,7 +22,6 @@ import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.UnavailableException;
-import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -30,7 +29,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicReference;
 
-/** The JRaft node, and the only place that reaches past JRaft's public interface. */
+/** The JRaft node, with the few things that its public interface lacks. */
 final class Engine implements AutoCloseable {
     static final String GROUP = "waybill";
 
@@ -46,13 +45,15 @@ final class Engine implements AutoCloseable {
     private static final int SILENCE_CHECK_MILLIS = 25;
     private static final int FIRST_BALLOT_MILLIS = 150;
 
-    private static final Field LOG_MANAGER = field("logManager");
-    private static final Field BALLOT_BOX = field("ballotBox");
-    private static final Field ELECTION_TIMER = field("electionTimer");
-    private static final Field VOTE_TIMER = field("voteTimer");
-    private static final Field STEP_DOWN_TIMER = field("stepDownTimer");
-    private static final Field TERM = field("currTerm");
-    private static final Field LEADER_HEARD_AT = field("lastLeaderTimestamp");
+    private static final Internal<NodeImpl, LogManager> LOG_MANAGER = internal("logManager", LogManager.class);
+    private static final Internal<NodeImpl, BallotBox> BALLOT_BOX = internal("ballotBox", BallotBox.class);
+    private static final Internal<NodeImpl, RepeatedTimer> ELECTION_TIMER =
+            internal("electionTimer", RepeatedTimer.class);
+    private static final Internal<NodeImpl, RepeatedTimer> VOTE_TIMER = internal("voteTimer", RepeatedTimer.class);
+    private static final Internal<NodeImpl, RepeatedTimer> STEP_DOWN_TIMER =
+            internal("stepDownTimer", RepeatedTimer.class);
+    private static final Internal<NodeImpl, Long> TERM = internal("currTerm", Long.class);
+    private static final Internal<NodeImpl, Long> LEADER_HEARD_AT = internal("lastLeaderTimestamp", Long.class);
 
     static {
         Signals.loadJRaftWithoutLosingUsr2();
@@ -78,10 +79,10 @@ final class Engine implements AutoCloseable {
         refreshRoster();
         // Left alone, JRaft looks for a silent leader only once in each election timeout, and never does on a node that
         // started as a non-voter.
-        RepeatedTimer silenceCheck = (RepeatedTimer) read(ELECTION_TIMER);
+        RepeatedTimer silenceCheck = ELECTION_TIMER.get(node);
         silenceCheck.reset(SILENCE_CHECK_MILLIS);
         silenceCheck.start();
-        ((RepeatedTimer) read(STEP_DOWN_TIMER)).reset(2 * SILENCE_CHECK_MILLIS);
+        STEP_DOWN_TIMER.get(node).reset(2 * SILENCE_CHECK_MILLIS);
     }
 
     NodeImpl node() {
@@ -102,11 +103,11 @@ final class Engine implements AutoCloseable {
     }
 
     long term() {
-        return (long) read(TERM);
+        return TERM.get(node);
     }
 
     long commitIndex() {
-        return ((BallotBox) read(BALLOT_BOX)).getLastCommittedIndex();
+        return BALLOT_BOX.get(node).getLastCommittedIndex();
     }
 
     /** The last entry of the log, which may not be on disk yet. */
@@ -129,7 +130,7 @@ final class Engine implements AutoCloseable {
     void applyKnownCommit() {
         LogId known = requireNonNull(knownCommit.get());
         if (known.getIndex() > commitIndex() && log().getTerm(known.getIndex()) == known.getTerm()) {
-            ((BallotBox) read(BALLOT_BOX)).setLastCommittedIndex(known.getIndex());
+            BALLOT_BOX.get(node).setLastCommittedIndex(known.getIndex());
         }
     }
 
@@ -189,16 +190,12 @@ final class Engine implements AutoCloseable {
 
     /** Stops waiting for the leader. An election still needs a majority that has given up on it too. */
     void giveUpOnLeader() {
-        try {
-            LEADER_HEARD_AT.setLong(node, Utils.monotonicMs() - config.electionTimeout.toMillis());
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
+        LEADER_HEARD_AT.set(node, Utils.monotonicMs() - config.electionTimeout.toMillis());
     }
 
     /** A split vote is retried soon, and each further failure waits twice as long, in case disks are slow. */
     void paceBallot(long failedBallots) {
-        ((RepeatedTimer) read(VOTE_TIMER)).reset(FIRST_BALLOT_MILLIS << Math.clamp(failedBallots, 0, 4));
+        VOTE_TIMER.get(node).reset(FIRST_BALLOT_MILLIS << Math.clamp(failedBallots, 0, 4));
     }
 
     @Override
@@ -210,24 +207,10 @@ final class Engine implements AutoCloseable {
     }
 
     private LogManager log() {
-        return (LogManager) read(LOG_MANAGER);
+        return LOG_MANAGER.get(node);
     }
 
-    private Object read(Field field) {
-        try {
-            return field.get(node);
-        } catch (IllegalAccessException e) {
-            throw new IllegalStateException(e);
-        }
-    }
-
-    private static Field field(String name) {
-        try {
-            Field field = NodeImpl.class.getDeclaredField(name);
-            field.setAccessible(true);
-            return field;
-        } catch (NoSuchFieldException e) {
-            throw new LinkageError("This version of JRaft has no field " + name, e);
-        }
+    private static <T> Internal<NodeImpl, T> internal(String name, Class<T> type) {
+        return Internal.of(NodeImpl.class, name, type);
     }
 }

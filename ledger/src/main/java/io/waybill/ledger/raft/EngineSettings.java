@@ -55,7 +55,7 @@ final class EngineSettings extends DefaultJRaftServiceFactory {
         options.setMaxElectionDelayMs(75);
         options.setMaxAppendBufferSize(8 << 20);
         options.setMaxLogsInMemoryBytes(512 << 20);
-        options.setMaxByteCountPerRpc(2 << 20);
+        options.setMaxByteCountPerRpc(CheckpointStorage.CHUNK_BYTES);
     }
 
     @Override

@@ -8,7 +8,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.alipay.sofa.jraft.storage.FileService;
 import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import java.util.concurrent.CompletableFuture;
@@ -72,7 +71,7 @@ final class RaftAnswers {
     }
 
     private CompletableFuture<byte[]> file(GetFileRequest request) {
-        return runAside(done -> FileService.getInstance().handleGetFile(request, done));
+        return runAside(_ -> CheckpointStorage.read(request));
     }
 
     private static void require(boolean allowed) {
