@@ -41,3 +41,18 @@ and the files that a commit adds must lie there.
   deletes nothing outside the table's directories. This changed one test, whose data file lay elsewhere.
 - A replay finds a renamed table by its UUID, and would show it to someone with no grant on the new name. Such a
   principal gets a 422 without the table, unless its own key holds the outcome.
+
+## Cost
+
+Three nodes and the blob service on loopback, 90 small tables, and `wrk` with 48 connections to one node, so two thirds
+of the requests were forwarded. CPU is all three nodes' time per request, in two 5 s runs after 20 s of warm-up. The
+32-core machine had a load average of 90 to 120 from other work, so only the order of magnitude counts. The load
+generator has not been run over TLS.
+
+| | Load | Append of no files |
+| --- | --- | --- |
+| Open | 395, 345 µs | 2,233, 2,181 µs |
+| TLS, tokens, grants and audit log | 560, 465 µs | 2,346, 2,308 µs |
+
+PyIceberg 0.11.1 was run once against that cluster: it logged in, staged a create, used names with `+`, `/` and `%`, and
+committed after its token was spoiled.

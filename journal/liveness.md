@@ -21,6 +21,17 @@ the same key. These figures are chosen, not tuned.
 - **Pings are answered on the event loop.** Thousands of queued virtual threads would delay them and make a busy node
   look dead.
 
+## Pauses
+
+Three nodes on one busy machine, and `wrk` sending 1,600 to 2,900 appends a second to n1 while another node failed. Runs
+were with and without TLS. No request got an error.
+
+| Fault | Slowest request |
+| --- | --- |
+| The leader frozen | 685 ms |
+| A follower frozen | 543, 597, 659 ms |
+| A follower stopped with SIGTERM, which took 1.3 and 1.6 s | 90, 199 ms |
+
 ## What the fault tests found
 
 - **A planned stop took 15 to 20 s under load.** Peers took back what they had forwarded, but the requests that the node

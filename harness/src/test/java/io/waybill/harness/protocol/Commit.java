@@ -23,7 +23,10 @@ record Commit(long snapshotId, String body) {
     }
 
     static Commit appendTo(Table table, DataFile file) {
-        Snapshot snapshot = table.newFastAppend().appendFile(file).apply();
+        return of(table, table.newFastAppend().appendFile(file).apply());
+    }
+
+    static Commit of(Table table, Snapshot snapshot) {
         return new Commit(snapshot.snapshotId(), """
                 {"requirements": [
                    {"type": "assert-table-uuid", "uuid": "%s"},

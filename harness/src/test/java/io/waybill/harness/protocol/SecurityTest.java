@@ -29,6 +29,10 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
@@ -264,6 +268,48 @@ class SecurityTest {
         table.refresh();
         table.rewriteManifests().clusterBy(_ -> 0).commit();
         assertThat(historyOf(table)).hasSize(3);
+    }
+
+    @Test
+    void aFileThatClaimsToBeCarriedOverIsCheckedToo() throws IOException {
+        table.newAppend().appendFile(Commit.newFile(table)).commit();
+        Snapshot head = table.currentSnapshot();
+        ManifestWriter<DataFile> swapped = ManifestFiles.write(
+                2, table.spec(), table.io().newOutputFile(table.location() + "/swapped.avro"), null);
+        try (swapped) {
+            swapped.existing(Commit.newFile(privateTable), head.snapshotId(), 1, 1L);
+        }
+
+        Snapshot rewritten = table.rewriteManifests()
+                .deleteManifest(head.allManifests(table.io()).getFirst())
+                .addManifest(swapped.toManifestFile())
+                .apply();
+        // With its counts in the summary, it would already be refused for losing a file.
+        String body = Commit.of(table, rewritten).body().replaceFirst("\"replace\",[^}]*", "\"overwrite\"");
+
+        assertThat(cluster.withToken(token, 0).post(path, body).text()).contains("403", privateTable.location());
+        assertThat(historyOf(table)).containsExactly(head.snapshotId());
+    }
+
+    @Test
+    void anotherTablesUuidGivesNeitherItsHomeNorItsMetadata() {
+        Rest rest = cluster.withToken(token, 0);
+        Commit landed = Commit.appendTo(table);
+        assertThat(rest.post(path, landed.body()).status()).isEqualTo(200);
+        admin.renameTable(name, TableIdentifier.of("private", team));
+
+        Answer resent = rest.keyed(Rest.newKey()).post(path, landed.body());
+        assertThat(resent.error()).isEqualTo("422 AlreadyCommittedException");
+        assertThat(rest.post(path, """
+                {"requirements": [{"type": "assert-create"}], "updates": [
+                  {"action": "assign-uuid", "uuid": "%s"}, {"action": "set-location", "location": "%s"},
+                  {"action": "add-schema", "schema": %s}, {"action": "set-current-schema", "schema-id": -1},
+                  {"action": "add-spec", "spec": {"spec-id": 0, "fields": []}}, {"action": "set-default-spec", "spec-id": -1},
+                  {"action": "add-sort-order", "sort-order": {"order-id": 0, "fields": []}},
+                  {"action": "set-default-sort-order", "sort-order-id": -1}]}
+                """.formatted(table.uuid(), table.location(), SchemaParser.toJson(Commit.SCHEMA)))
+                        .text())
+                .contains("403", "Another table has the UUID");
     }
 
     @Test
