@@ -1,6 +1,7 @@
 package io.waybill.harness.faults;
 
 import com.google.common.io.MoreFiles;
+import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.failover.FailoverCommand;
 import io.waybill.harness.faults.nemesis.Fault;
@@ -51,6 +52,9 @@ public final class FaultsCommand implements Callable<Integer> {
     @Nullable
     Path parent;
 
+    @Option(names = "--port", description = "The first of the cluster's hundred ports; 0 takes any that are free.")
+    int port;
+
     @Override
     public Integer call() throws IOException {
         Path dir = parent == null
@@ -59,7 +63,8 @@ public final class FaultsCommand implements Callable<Integer> {
         FaultRun run = new FaultRun(seed, rate, new PrintWriter(System.out, true, System.out.charset()));
         Report report;
         if (uris.isEmpty()) {
-            try (LocalCluster cluster = FaultRun.plan(dir, bug).nodes(nodes).start()) {
+            ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes);
+            try (LocalCluster cluster = (port == 0 ? plan : plan.port(port)).start()) {
                 report = run.inflict(cluster, Fault.deal(kinds, faults, seed));
             }
         } else {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -64,6 +65,7 @@ public final class Load {
     private final List<Catalog> ownClients;
     private final ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor();
     private final Multiset<String> failures = ConcurrentHashMultiset.create();
+    private final Set<String> expiring = ConcurrentHashMap.newKeySet();
     private final Thread pacer;
     private volatile boolean stopping;
 
@@ -142,7 +144,7 @@ public final class Load {
             case 0, 1, 2, 3, 4, 5 -> library.append();
             case 6 -> library.overwrite();
             case 7 -> library.compact();
-            case 8 -> library.expire();
+            case 8 -> expireAlone(library);
             case 9 -> new ResumingWriter((WaybillCatalog) own, site, table).appendTwice();
             case 10, 11 -> raw.commit(table, true);
             case 12, 13 -> raw.commit(table, false);
@@ -154,6 +156,17 @@ public final class Load {
             case 25 -> administrator.cycleTable();
             case 26, 27 -> new Reader(stock, site, table).follow();
             default -> site.network().send(site.network().anyNode(), Message.of("GET", site.path(table)));
+        }
+    }
+
+    /** Two expiries at once delete each other's manifests, and Iceberg then retries each missing one for seconds. */
+    private void expireAlone(LibraryWriter writer) {
+        if (expiring.add(writer.name())) {
+            try {
+                writer.expire();
+            } finally {
+                expiring.remove(writer.name());
+            }
         }
     }
 
