@@ -24,7 +24,7 @@ them in place a PUT cost the service 110 µs of CPU, against 80 to 106 µs when 
 ## What a request costs
 
 The guess was that the syncs would dominate. They do not. In a profile of PUTs and DELETEs the appending thread had 9% of
-all samples, client included, and the event loops' time in the kernel had 27%, most of it waking threads. All figures
+all samples, client included, and the event loops' time in the kernel had 27%, two fifths of it in waking and switching threads. All figures
 are from a busy machine.
 
 | Tried, with 32 writers, twice each | Service CPU a PUT | PUT/s | Verdict |

@@ -1,5 +1,6 @@
 package io.waybill.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,9 +11,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +75,34 @@ class LeanS3FileIOTest extends BlobServiceContract {
         service.setConditions(new Conditions(3_600_000, 3_600_000, 0, 0));
         try (FileIO hasty = openWith(Map.of("s3.retry.num-retries", "1", "s3.timeout-ms", "50"))) {
             assertThatThrownBy(() -> read(hasty, root + "file")).hasMessageContaining("did not answer");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10, true, did not answer", "10, false, did not answer", "999999999999, false, over the limit"})
+    void neverReturnsPartOfABody(long declared, boolean hangUp, String message) throws IOException {
+        try (ServerSocket storage = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                FileIO hasty = openWith(Map.of(
+                        "s3.endpoint",
+                        "http://127.0.0.1:" + storage.getLocalPort(),
+                        "s3.retry.num-retries",
+                        "0",
+                        "s3.timeout-ms",
+                        "2000"))) {
+            CompletableFuture<byte[]> reading = CompletableFuture.supplyAsync(() -> read(hasty, root + "file"));
+            try (Socket socket = storage.accept()) {
+                assertThat(socket.getInputStream().readNBytes(3))
+                        .asString(UTF_8)
+                        .isEqualTo("GET");
+                socket.getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\nhalf"
+                                .formatted(declared)
+                                .getBytes(UTF_8));
+                if (hangUp) {
+                    socket.shutdownOutput();
+                }
+                assertThatThrownBy(reading::join).hasMessageContaining(message);
+            }
         }
     }
 

@@ -1,9 +1,11 @@
 package io.waybill.engines;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.engines.Site.Backend;
 import java.io.IOException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,6 +29,26 @@ class PythonTest {
                     print(table.scan().to_arrow().num_rows)
                     print(table.scan(snapshot_id=first).to_arrow().sort_by("id")["noise"].to_pylist() == rows["noise"].to_pylist())
                     """)).containsExactly("11", "True");
+        }
+    }
+
+    @Test
+    void aStaleStockAppendConflictsUntilTheTableAllowsRebase() throws IOException {
+        try (Engine python = Engine.python(Site.shared(Backend.BLOB_SERVICE), Client.STOCK)) {
+            python.run("""
+                    import pyarrow as pa
+                    row = pa.table({"id": [1]})
+                    catalog.create_namespace("stale")
+                    stale = catalog.create_table("stale.rows", row.schema)
+                    catalog.load_table("stale.rows").append(row)
+                    """);
+            assertThatThrownBy(() -> python.run("stale.append(row)")).hasMessageContaining("CommitFailedException");
+
+            python.run("catalog.update_namespace_properties('stale', updates={'waybill.rebase.enabled': 'true'})");
+            python.run("stale.append(row)");
+
+            assertThat(python.value("print(catalog.load_table('stale.rows').scan().to_arrow().num_rows)"))
+                    .isEqualTo("2");
         }
     }
 }
