@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Applies committed entries to the store, many in one write, and wakes whoever waits for them. */
 final class Applier {
     private static final int WRITE_BYTES = 4 << 20;
+    private static final int WRITE_ENTRIES = 10_000;
     private static final ByteBuffer TIME_ONLY = ByteBuffer.allocate(0);
 
     private final Store store;
@@ -23,7 +25,7 @@ final class Applier {
     private final Reads reads;
     private final Digests digests;
     private final Backlog backlog;
-    private volatile long appliedBytes;
+    private final AtomicLong commandBytes = new AtomicLong();
 
     Applier(Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, Backlog backlog) {
         this.store = store;
@@ -34,8 +36,8 @@ final class Applier {
         this.backlog = backlog;
     }
 
-    long appliedBytes() {
-        return appliedBytes;
+    long commandBytes() {
+        return commandBytes.get();
     }
 
     void apply(Iterator log) {
@@ -71,12 +73,12 @@ final class Applier {
 
         void add(Iterator log) {
             last = new LogId(log.getIndex(), log.getTerm());
-            bytes += log.getData().remaining();
             if (log.done() instanceof Sequencer.Origin origin) {
                 origins.add(origin.node());
             }
             Parcel.Stamped stamped = Parcel.Stamped.unpack(log.getData());
             parcels.add(stamped.parcel());
+            bytes += stamped.parcel().bytes();
             entries.add(new Entry(last.getIndex(), stamped.timeMillis(), TIME_ONLY));
             for (ByteBuffer command : stamped.parcel().commands()) {
                 boolean digest = Digests.isRequest(command);
@@ -89,7 +91,7 @@ final class Applier {
 
         /** A digest must see the store as its own entry left it. */
         boolean isFull() {
-            return bytes >= WRITE_BYTES || !digestRequests.isEmpty();
+            return bytes >= WRITE_BYTES || entries.size() >= WRITE_ENTRIES || !digestRequests.isEmpty();
         }
 
         void run() {
@@ -104,8 +106,8 @@ final class Applier {
                 next = first + parcel.commands().size();
                 proposer.decided(parcel, verdicts.subList(first, next));
             }
-            appliedBytes = appliedBytes() + bytes;
             advance(last);
+            commandBytes.addAndGet(bytes);
         }
     }
 }

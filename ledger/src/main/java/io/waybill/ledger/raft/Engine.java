@@ -151,7 +151,10 @@ final class Engine implements AutoCloseable {
                 }
             }
         });
-        return index;
+        // JRaft counts a leader towards its own confirmation even while that leader is being removed.
+        return node.getCurrentConf().contains(node.getServerId())
+                ? index
+                : CompletableFuture.failedFuture(new UnavailableException("This node is being removed"));
     }
 
     /** Tells a node who votes, if its log is empty and so cannot. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -34,6 +35,8 @@ final class Marks {
     private final DataDirectory directory;
     private final Map<String, LogId> ofPeers = new ConcurrentHashMap<>();
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
+    private final AtomicBoolean urgent = new AtomicBoolean();
+    private long idleCalls;
     private volatile LogId own = new LogId();
     private final Slot<LogId> progress = new Slot<>(this::progressName, LogIds::write, LogIds::read, new LogId());
     private final Slot<List<Member>> voters =
@@ -49,8 +52,11 @@ final class Marks {
     }
 
     /** The entry is committed and on this node's disk, so the log can never rightly end before it again. */
-    void advance(LogId durable) {
+    void advance(LogId durable, boolean pastCommands) {
         own = durable;
+        if (pastCommands) {
+            urgent.set(true);
+        }
     }
 
     LogId of(String peer) {
@@ -73,8 +79,9 @@ final class Marks {
         return voters.read();
     }
 
+    /** Writes at every call while commands are applied, and otherwise at every fifth. */
     void publish(List<Member> present) {
-        if (own.getIndex() > 0) {
+        if ((urgent.getAndSet(false) || ++idleCalls % 5 == 0) && own.getIndex() > 0) {
             if (!config.founders.containsAll(present)) {
                 voters.write(present);
             }

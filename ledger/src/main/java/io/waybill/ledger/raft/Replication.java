@@ -159,7 +159,7 @@ final class Replication implements AutoCloseable {
         started = true;
         every(Duration.ofMillis(100), lookout::look);
         every(Duration.ofMillis(100), upkeep::tend);
-        every(Duration.ofSeconds(1), () -> marks.publish(engine.roster().voters()));
+        every(Duration.ofMillis(200), () -> marks.publish(engine.roster().voters()));
         every(PULSE, () -> {
             clock.advanceTo(store.timeMillis());
             sequencer.pulse();

@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Looks after the disk: notes how far it has got, asks for checkpoints, and halts the node if it stands still. */
@@ -13,7 +14,8 @@ final class Upkeep {
     private final Marks marks;
     private final Consumer<String> halt;
     private final Backlog backlog;
-    private volatile long flushes;
+    private final AtomicLong flushes = new AtomicLong();
+    private long markedBytes;
     private long checkpointedBytes;
     private final Stall logStall = new Stall("The log has not reached the disk");
     private final Stall storeStall = new Stall("The store has applied nothing");
@@ -37,28 +39,26 @@ final class Upkeep {
 
     /** May block on the disk. */
     void tend() {
+        long bytes = applier.commandBytes();
         LogId applied = backlog.applied();
         engine.flush();
         engine.refreshRoster();
-        flushes = flushes() + 1;
+        flushes.incrementAndGet();
         guard.holds(applied);
         if (guard.isTrusted() && applied.getTerm() == engine.term()) {
-            marks.advance(applied);
+            marks.advance(applied, bytes != markedBytes);
+            markedBytes = bytes;
         }
-        if (applier.appliedBytes() - checkpointedBytes >= config.checkpointBytes) {
-            checkpointedBytes = applier.appliedBytes();
+        if (bytes - checkpointedBytes >= config.checkpointBytes) {
+            checkpointedBytes = bytes;
             engine.node().snapshot(_ -> {});
         }
     }
 
     /** Never blocks. Time is counted in calls, so that a pause of the whole process is not taken for a stall. */
     void watch(Duration period) {
-        logStall.check(flushes(), true, period);
+        logStall.check(flushes.get(), true, period);
         storeStall.check(backlog.applied().getIndex(), !backlog.isEmpty(), period);
-    }
-
-    private long flushes() {
-        return flushes;
     }
 
     private final class Stall {
