@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.Headers;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
 
 /** What catches an engine that restarted and lost its key. */
@@ -14,6 +16,20 @@ class RestartGuardTest {
     private final TestCatalog catalog = new TestCatalog();
     private final Table table = catalog.create("t", Map.of());
     private final DataFile file = catalog.newFile(0);
+
+    @Test
+    void aDayOldCommitWithoutAKeyNeverGetsAStatusThatDeletesFiles() {
+        Transaction append = table.newTransaction();
+        append.newFastAppend().appendFile(file).commit();
+        String body = TestOperations.requestFor("t", append);
+        catalog.send(Operation.DROP_TABLE, "t", "");
+        catalog.advance(Duration.ofHours(25));
+
+        Reply reply = catalog.owner.handle(
+                catalog.request(Operation.COMMIT_TABLE, "t", body, catalog.caller("c", null, null)));
+
+        assertThat(reply.status()).isEqualTo(422);
+    }
 
     @Test
     void aLiveFileIsRefusedWithItsReceipt() {

@@ -3,6 +3,7 @@ package io.waybill.catalog.owner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.tables.files.Parallel;
@@ -50,6 +51,28 @@ class LaneTest {
         assertThat(lane.tip().rows().get(RowKind.DEFINITION.of(1).pack())).isNotNull();
     }
 
+    @Test
+    void aQueuedRefusalDoesNotHideWhatAnotherNodeCommitted() {
+        refuse(lane.tip());
+
+        Lane.Link elsewhere = create(new Lane(1, ledger, _ -> {}).tip());
+        lane.abandon(elsewhere);
+        ledger.propose(new Command(
+                        null, List.of(), List.copyOf(elsewhere.edits().all())))
+                .join();
+
+        assertThat(lane.tip().table()).isNotNull();
+    }
+
+    @Test
+    void aLoadDoesNotShareTheFileOfAVersionThatItHasAlreadyPassed() {
+        Lane.Link filed = create(lane.tip());
+        long version = filed.table().head().version();
+
+        assertThat(lane.nextWithFile(version - 1)).isSameAs(filed);
+        assertThat(lane.nextWithFile(version)).isNull();
+    }
+
     private Lane.Link create(Lane.Tip tip) {
         Draft draft = new Draft(1, tip.table(), tip.rows(), 7, ledger.now());
         Schema schema = new Schema(Types.NestedField.required(1, "id", Types.LongType.get()));
@@ -58,7 +81,7 @@ class LaneTest {
         return enqueue(
                 new Lane.Link(
                         step(),
-                        draft.finish(false, new Uploads(warehouse)),
+                        draft.finish(true, new Uploads(warehouse)),
                         tip.rows().edits()),
                 tip);
     }
