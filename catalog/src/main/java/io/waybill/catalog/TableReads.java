@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
@@ -89,7 +90,7 @@ final class TableReads {
     /** The table exactly as a commit left it, or as it is now if that version's file is gone. */
     Reply afterCommit(Receipt receipt, @Nullable TableState made) {
         TableState table = made != null ? made : pipeline.committed(receipt.tableId());
-        if (table == null) {
+        if (table == null || (made == null && Dropped.isPastItsDay(ledger, receipt.tableId()))) {
             throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
         }
         if (table.head().version() == receipt.version() && table.head().file() != null) {

@@ -6,10 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.Headers;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What catches an engine that restarted and lost its key. */
 class RestartGuardTest {
@@ -17,18 +20,22 @@ class RestartGuardTest {
     private final Table table = catalog.create("t", Map.of());
     private final DataFile file = catalog.newFile(0);
 
-    @Test
-    void aDayOldCommitWithoutAKeyNeverGetsAStatusThatDeletesFiles() {
+    /** Neither a 404, at which clients delete their files, nor a table whose files a purge may be deleting. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDayOldCommitWithoutAKeyToADroppedTableGets422(boolean landed) {
         Transaction append = table.newTransaction();
         append.newFastAppend().appendFile(file).commit();
         String body = TestOperations.requestFor("t", append);
+        Supplier<Reply> send = () -> catalog.owner.handle(
+                catalog.request(Operation.COMMIT_TABLE, "t", body, catalog.caller("c", null, null)));
+        if (landed) {
+            assertThat(send.get().status()).isEqualTo(200);
+        }
         catalog.send(Operation.DROP_TABLE, "t", "");
         catalog.advance(Duration.ofHours(25));
 
-        Reply reply = catalog.owner.handle(
-                catalog.request(Operation.COMMIT_TABLE, "t", body, catalog.caller("c", null, null)));
-
-        assertThat(reply.status()).isEqualTo(422);
+        assertThat(send.get().status()).isEqualTo(422);
     }
 
     @Test

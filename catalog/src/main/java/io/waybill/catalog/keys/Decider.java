@@ -60,7 +60,7 @@ public final class Decider {
             twin.join();
         }
         try {
-            KeyRecord record = ledger.record(ticket.key());
+            KeyRecord record = recordOf(ticket.key());
             return record != null ? ticket.replay(record) : admit(ticket, caller.key() != null, work);
         } finally {
             running.remove(ticket.key());
@@ -111,6 +111,15 @@ public final class Decider {
     /** Whether a request without a key is too old for its snapshot's time to stand in for one. */
     public boolean isAged(Caller caller, @Nullable Long snapshotMillis) {
         return caller.key() == null && snapshotMillis != null && isPastLifetime(snapshotMillis);
+    }
+
+    /** A node that lags has an old time, so it asks before it takes a record to be one that still answers. */
+    private @Nullable KeyRecord recordOf(UUID key) {
+        if (ledger.record(key) == null) {
+            return null;
+        }
+        Parallel.await(ledger.sync());
+        return ledger.record(key);
     }
 
     private Decision admit(Ticket ticket, boolean keyWasSent, Function<Ticket, Decision> work) {

@@ -1,9 +1,11 @@
 package io.waybill.catalog.names;
 
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.state.RowKind;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,19 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     public void record(Transaction transaction) {
         transaction.delete(Names.key(name));
         transaction.put(key(), new Packer().flag(purge).pack());
+        transaction.put(timeKey(tableId), new Packer().number(atMillis).pack());
+    }
+
+    /** Forgets the drop, for a table that gets a name again. */
+    public void undo(Transaction transaction) {
+        transaction.delete(key());
+        transaction.delete(timeKey(tableId));
+    }
+
+    /** Whether a table was dropped over a day ago, so that its files may go at any moment. */
+    public static boolean isPastItsDay(Ledger ledger, long tableId) {
+        byte[] time = ledger.rows().get(timeKey(tableId));
+        return time != null && new Unpacker(time).number() < ledger.now() - Ledger.KEY_LIFETIME.toMillis();
     }
 
     public byte[] key() {
@@ -35,6 +50,10 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
 
     public static void forEach(Rows rows, Consumer<Dropped> visitor) {
         scan(rows, new Packer().tag('x'), visitor);
+    }
+
+    private static byte[] timeKey(long tableId) {
+        return RowKind.DROPPED_AT.of(tableId).pack();
     }
 
     private static Packer prefix(TableIdentifier name) {

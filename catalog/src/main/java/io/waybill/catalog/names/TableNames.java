@@ -34,7 +34,7 @@ public final class TableNames {
             throw new Refusal(Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours");
         }
         Names.take(transaction, name, Names.tableRow(dropped.tableId()));
-        transaction.delete(dropped.key());
+        dropped.undo(transaction);
         return Outcome.done();
     }
 

@@ -24,16 +24,10 @@ final class ReplyChecker {
 
     private final World world;
     private final Truth truth;
-    private long knownMillis;
 
     ReplyChecker(World world, Truth truth) {
         this.world = world;
         this.truth = truth;
-    }
-
-    /** Declares that every node's ledger has reached this time, for good. */
-    void allNodesKnow(long millis) {
-        knownMillis = millis;
     }
 
     /** @param sentAt the log's last index when the load was sent */
@@ -63,7 +57,7 @@ final class ReplyChecker {
         world.coverage.add("load");
     }
 
-    void answered(Attempt attempt, Reply reply) {
+    void answered(Attempt attempt, long sentAtMillis, Reply reply) {
         if (!isFinal(reply)) {
             return;
         }
@@ -91,8 +85,7 @@ final class ReplyChecker {
             world.coverage.add(young ? "retry within a day" : "retry after a day");
             SAME_OUTCOME.check(
                     expired || answer.equals(attempt.answer), "%s got %s, then %s", attempt, attempt.answer, body);
-            // A node that lags has an earlier time, and may still replay.
-            boolean overdue = knownMillis - attempt.answeredAtMillis >= DAY_MILLIS;
+            boolean overdue = sentAtMillis - attempt.answeredAtMillis >= DAY_MILLIS + SimulatedLog.TICK_MILLIS;
             SAME_OUTCOME.check(expired || !overdue, "%s still gets %s after 24 hours", attempt, answer);
         }
     }

@@ -82,7 +82,8 @@ final class Session {
     }
 
     private CompletableFuture<Reply> send(Attempt attempt) {
-        return cluster.send(attempt.request, seen -> checker.answered(attempt, seen));
+        long sentAt = world.scheduler.millis();
+        return cluster.send(attempt.request, seen -> checker.answered(attempt, sentAt, seen));
     }
 
     private Reply untilFinal(Supplier<CompletableFuture<Reply>> send) {

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 
 /** What consensus provides: one order of commands, each with a time, that is never lost. */
 final class SimulatedLog {
+    /** How far behind the log's time can be after a read index. */
+    static final long TICK_MILLIS = 100;
+
     private final Scheduler scheduler;
     private final List<Entry> entries = new ArrayList<>();
     private final List<Consumer<Entry>> followers = new ArrayList<>();
@@ -32,7 +35,7 @@ final class SimulatedLog {
 
     /** Brings the log's time up to date. */
     void tick() {
-        if (entries.isEmpty() || scheduler.millis() - entries.getLast().timeMillis() >= 100) {
+        if (entries.isEmpty() || scheduler.millis() - entries.getLast().timeMillis() >= TICK_MILLIS) {
             append(new byte[0]);
         }
     }

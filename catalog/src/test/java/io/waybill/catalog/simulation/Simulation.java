@@ -28,7 +28,6 @@ final class Simulation {
 
     private final World world;
     private final Scheduler scheduler;
-    private final ReplyChecker checker;
     private final Cluster cluster;
     private final List<Client> clients;
 
@@ -36,7 +35,7 @@ final class Simulation {
         world = new World(seed);
         scheduler = world.scheduler;
         List<Attempt> attempts = new ArrayList<>();
-        checker = new ReplyChecker(world, new Truth(world, new LogChecker(world, attempts)));
+        ReplyChecker checker = new ReplyChecker(world, new Truth(world, new LogChecker(world, attempts)));
         cluster = new Cluster(world, decorator);
         clients = IntStream.range(0, scheduler.pick(List.of(3, 6, 12, 24)))
                 .mapToObj(n -> "client" + n)
@@ -57,10 +56,8 @@ final class Simulation {
             scheduler.skip(scheduler.pick(GAPS));
             world.log.tick();
         }
-        long lastTick = scheduler.millis();
         cluster.sweep();
         idle();
-        checker.allNodesKnow(lastTick);
         finish(start(clients.subList(0, 3), client -> IntStream.range(0, 3).forEach(_ -> client.retryLate())));
         return new Result(scheduler.traceHash(), world.coverage);
     }

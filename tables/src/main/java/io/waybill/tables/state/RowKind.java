@@ -28,7 +28,9 @@ public enum RowKind {
     /** Notes, by the hash of a file's path: which snapshots added and removed it. */
     FILE('f'),
     /** By snapshot id: the catalog's manifests that this snapshot was the first to do without. */
-    RETIRED('x');
+    RETIRED('x'),
+    /** When the table lost its name, if it has. */
+    DROPPED_AT('g');
 
     private final char tag;
 
