@@ -92,13 +92,12 @@ public final class Commit {
                 receipt = original != null ? original : receiptOf.apply(answer);
                 return receipt;
             }
-            boolean replayed = "true".equals(answer.header(Headers.REPLAYED));
-            boolean conflict = answer.status() == Problem.CONFLICT.status();
-            if (conflict || original != null) {
+            // An old refusal is not the end: whoever met it first may have gone on and landed.
+            boolean refusedEarlier = original != null || "true".equals(answer.header(Headers.REPLAYED));
+            if (refusedEarlier || answer.status() == Problem.CONFLICT.status()) {
                 attempt++;
             }
-            // An earlier holder of the key met this refusal, and may have gone on and landed.
-            if (original == null && !(conflict && replayed && sentBefore)) {
+            if (!refusedEarlier) {
                 inDoubt = sentBefore;
                 refuse(answer, sender.policy().retriesConflicts());
             }

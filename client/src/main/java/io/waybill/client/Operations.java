@@ -45,7 +45,7 @@ record Operations(
 
     @Override
     public TableMetadata current() {
-        return table.current(withFile);
+        return table.current(withFile).metadata();
     }
 
     @Override

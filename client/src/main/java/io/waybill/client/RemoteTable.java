@@ -54,12 +54,12 @@ final class RemoteTable {
 
     /** A version with this object's own changes to schema, properties and the like. It may lack its appends. */
     TableMetadata definition() {
-        return (isBehind(false) ? load(false) : held).metadata();
+        return (isBehind(false) ? load(false) : held).brief();
     }
 
     /** A version with all of this object's own commits, and with a metadata file if that is asked for. */
-    TableMetadata current(boolean withFile) {
-        return (isBehind(true) || (withFile && !held.hasFile()) ? load(withFile) : held).metadata();
+    Version current(boolean withFile) {
+        return isBehind(true) || (withFile && !held.hasFile()) ? load(withFile) : held;
     }
 
     Version load(boolean withFile) {
@@ -87,7 +87,7 @@ final class RemoteTable {
         if (appended.containsKey(branch)) {
             return appended.get(branch);
         }
-        SnapshotRef ref = held.metadata().ref(branch);
+        SnapshotRef ref = held.brief().ref(branch);
         if (ref != null) {
             return ref.snapshotId();
         }

@@ -1,9 +1,12 @@
 package io.waybill.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.Serializable;
+import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,17 +24,41 @@ import org.jspecify.annotations.Nullable;
 final class Version {
     static final Version NONE = new Version(null, null, JsonNodeFactory.instance.objectNode(), Map.of());
 
+    private static final String SNAPSHOTS = "snapshots";
     private static final List<String> LISTS =
-            List.of("snapshots", "snapshot-log", "metadata-log", "statistics", "partition-statistics");
+            List.of(SNAPSHOTS, "snapshot-log", "metadata-log", "statistics", "partition-statistics");
     private static final List<String> CHANGING =
             List.of("refs", "current-snapshot-id", "last-sequence-number", "last-updated-ms", "next-row-id");
 
-    private record Entry(long snapshotId, String json) {}
+    /** An entry of one of the lists. Later versions share it, so a snapshot is parsed once and not at every commit. */
+    private static final class Entry implements Serializable {
+        final long snapshotId;
+        final String json;
+
+        /** Held softly, because a snapshot keeps its manifest list once someone has read that. */
+        private transient volatile @Nullable SoftReference<Snapshot> parsed;
+
+        Entry(JsonNode entry) {
+            snapshotId = entry.path("snapshot-id").asLong();
+            json = entry.toString();
+        }
+
+        Snapshot snapshot() {
+            SoftReference<Snapshot> known = parsed;
+            Snapshot snapshot = known == null ? null : known.get();
+            if (snapshot == null) {
+                snapshot = SnapshotParser.fromJson(json);
+                parsed = new SoftReference<>(snapshot);
+            }
+            return snapshot;
+        }
+    }
 
     private final @Nullable String token;
     private final @Nullable String file;
     private final ObjectNode head;
     private final Map<String, List<Entry>> lists;
+    private volatile @Nullable TableMetadata brief;
     private volatile @Nullable TableMetadata metadata;
 
     private Version(@Nullable String token, @Nullable String file, ObjectNode head, Map<String, List<Entry>> lists) {
@@ -44,6 +71,7 @@ final class Version {
     /** A version that came by the standard protocol. It has no token, so the next load is a full one. */
     static Version of(TableMetadata metadata) {
         Version version = new Version(null, metadata.metadataFileLocation(), NONE.head, Map.of());
+        version.brief = metadata;
         version.metadata = metadata;
         return version;
     }
@@ -80,9 +108,7 @@ final class Version {
         Map<String, List<Entry>> newLists = new HashMap<>();
         for (String name : LISTS) {
             List<Entry> entries = new ArrayList<>(full ? List.of() : list(name));
-            changed.path(name)
-                    .forEach(entry ->
-                            entries.add(new Entry(entry.path("snapshot-id").asLong(), entry.toString())));
+            changed.path(name).forEach(entry -> entries.add(new Entry(entry)));
             int surplus = entries.size() - changes.path("sizes").path(name).asInt(entries.size());
             entries.subList(0, surplus).clear();
             newLists.put(name, entries);
@@ -95,10 +121,26 @@ final class Version {
                 newToken, newFile, newHead.<ObjectNode>setAll(changed).remove(LISTS), newLists);
     }
 
+    /** Without history: the definition, the refs and the snapshots that they name. */
+    TableMetadata brief() {
+        TableMetadata known = brief;
+        if (known == null) {
+            known = parse(List.of());
+            brief = known;
+        }
+        return known;
+    }
+
+    /** The rest of the snapshots are parsed on demand, as Iceberg does it for {@code snapshots=refs}. */
     TableMetadata metadata() {
         TableMetadata known = metadata;
         if (known == null) {
-            known = parse();
+            List<Entry> snapshots = list(SNAPSHOTS);
+            known = TableMetadata.buildFrom(parse(LISTS.subList(1, LISTS.size())))
+                    .withMetadataLocation(file)
+                    .setSnapshotsSupplier(
+                            () -> snapshots.stream().map(Entry::snapshot).toList())
+                    .build();
             metadata = known;
         }
         return known;
@@ -108,32 +150,25 @@ final class Version {
     int bytes() {
         long columns =
                 head.path("last-column-id").asLong() * head.path("schemas").size();
-        return (int)
-                Math.min(8_000 + 1_000 * columns + 2_000L * list("snapshots").size(), Integer.MAX_VALUE);
+        return (int) Math.min(8_000 + 1_000 * columns + 2_000L * list(SNAPSHOTS).size(), Integer.MAX_VALUE);
     }
 
-    /** Parses only the snapshots that refs name, as Iceberg does for {@code snapshots=refs}. */
-    private TableMetadata parse() {
-        Set<Long> named = new HashSet<>(Set.of(head.path("current-snapshot-id").asLong(-1)));
-        head.path("refs").forEach(ref -> named.add(ref.path("snapshot-id").asLong()));
+    private TableMetadata parse(List<String> wholeLists) {
         ObjectNode json = head.objectNode().setAll(head);
-        for (String name : LISTS) {
-            var array = json.putArray(name);
-            for (Entry entry : list(name)) {
-                if (!name.equals("snapshots") || named.contains(entry.snapshotId())) {
-                    array.addRawValue(new RawValue(entry.json()));
-                }
+        for (String name : wholeLists) {
+            ArrayNode array = json.putArray(name);
+            list(name).forEach(entry -> array.addRawValue(new RawValue(entry.json)));
+        }
+        Set<Long> wanted = new HashSet<>();
+        head.path("refs").forEach(ref -> wanted.add(ref.path("snapshot-id").asLong()));
+        ArrayNode named = json.putArray(SNAPSHOTS);
+        List<Entry> snapshots = list(SNAPSHOTS);
+        for (int i = snapshots.size() - 1; i >= 0 && !wanted.isEmpty(); i--) {
+            if (wanted.remove(snapshots.get(i).snapshotId)) {
+                named.addRawValue(new RawValue(snapshots.get(i).json));
             }
         }
-        List<String> snapshots = list("snapshots").stream().map(Entry::json).toList();
-        return TableMetadata.buildFrom(TableMetadataParser.fromJson(json.toString()))
-                .withMetadataLocation(file)
-                .setSnapshotsSupplier(() -> parseAll(snapshots))
-                .build();
-    }
-
-    private static List<Snapshot> parseAll(List<String> snapshots) {
-        return snapshots.stream().map(SnapshotParser::fromJson).toList();
+        return TableMetadataParser.fromJson(json.toString());
     }
 
     private List<Entry> list(String name) {

@@ -15,11 +15,14 @@ import org.apache.iceberg.RewriteManifests;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SerializableTable;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.metrics.MetricsReporter;
+import org.jspecify.annotations.Nullable;
 
 /** An Iceberg table whose appends go to the append endpoint, and whose definition needs no load after one. */
 public final class WaybillTable extends BaseTable {
@@ -86,6 +89,22 @@ public final class WaybillTable extends BaseTable {
     @Override
     public DeleteFiles newDelete() {
         return standard(DeleteFiles.class, commits.get(), Table::newDelete);
+    }
+
+    @Override
+    public @Nullable Snapshot currentSnapshot() {
+        return remote.current(false).brief().currentSnapshot();
+    }
+
+    @Override
+    public @Nullable Snapshot snapshot(long snapshotId) {
+        Snapshot named = remote.current(false).brief().snapshot(snapshotId);
+        return named != null ? named : super.snapshot(snapshotId);
+    }
+
+    @Override
+    public Map<String, SnapshotRef> refs() {
+        return remote.current(false).brief().refs();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.waybill.cli.admin;
 
+import com.google.common.base.Throwables;
 import io.waybill.cli.Failure;
 import io.waybill.client.WaybillCatalog;
 import java.io.IOException;
@@ -82,7 +83,10 @@ public final class ImportCommand implements Callable<Integer> {
         try {
             catalog.initialize("import", properties);
         } catch (RuntimeException e) {
-            throw new Failure("Cannot use the catalog at " + uri + ": " + e.getMessage(), e);
+            throw new Failure(
+                    "Cannot use the catalog at " + uri + ": "
+                            + Throwables.getRootCause(e).getMessage(),
+                    e);
         }
     }
 }

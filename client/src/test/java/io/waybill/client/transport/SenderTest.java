@@ -27,6 +27,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.auth.OAuth2Util;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -160,6 +161,24 @@ class SenderTest {
                 .isInstanceOf(CommitStateUnknownException.class)
                 .hasMessageContaining("the-key");
         assertThatThrownBy(() -> once.send(Call.get("v1/change", TABLE))).isNotInstanceOf(CleanableFailure.class);
+    }
+
+    @Test
+    void aTokenRequestForAnOutsideProviderGoesThereAndNotToANode() throws IOException {
+        HttpServer provider = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1);
+        provider.createContext("/token", exchange -> {
+            String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            reply(exchange, 200, "{\"access_token\":\"for %s\",\"token_type\":\"bearer\"}".formatted(form));
+        });
+        provider.start();
+        try {
+            String uri = "http://127.0.0.1:" + provider.getAddress().getPort() + "/token";
+            var token =
+                    OAuth2Util.fetchToken(new RestAdapter(sender), Map.of(), "etl:secret", "catalog", uri, Map.of());
+            assertThat(token.token()).contains("client_id=etl", "client_secret=secret");
+        } finally {
+            provider.stop(0);
+        }
     }
 
     private void sendUntilTheOwnerAnswers() {

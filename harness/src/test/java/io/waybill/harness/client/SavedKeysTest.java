@@ -117,6 +117,25 @@ class SavedKeysTest extends OnACluster {
     }
 
     @Test
+    void aCommitRefusedForAMissingFileLandsOnceTheFileIsThere() throws IOException {
+        DataFile file = file(observed);
+        observed.io().deleteFile(file.location());
+        UUID key = Commit.create().key();
+        Runnable append = () -> client().table(name)
+                .under(Commit.resume(key))
+                .newAppend()
+                .appendFile(file)
+                .commit();
+        assertThatThrownBy(append::run).hasMessageContaining(file.location());
+
+        observed.io().newOutputFile(file.location()).createOrOverwrite().close();
+        append.run();
+        append.run();
+        assertThat(client().outcome(key).isCommitted()).isTrue();
+        assertHolds(observed, file);
+    }
+
+    @Test
     void aRestartedCompactionDoesNotFailValidationAgainstItself() {
         List<DataFile> files = Lake.files(observed, 2);
         observed.newAppend().appendFile(files.get(0)).commit();

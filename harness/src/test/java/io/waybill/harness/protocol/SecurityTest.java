@@ -270,6 +270,27 @@ class SecurityTest {
         assertThat(historyOf(table)).hasSize(3);
     }
 
+    /** With the cluster as its own source, so the table is there already. */
+    @Test
+    void anImportLogsInAtBothEnds() {
+        StringWriter out = new StringWriter();
+        int status = Main.commandLine()
+                .setOut(new PrintWriter(out))
+                .setErr(new PrintWriter(out))
+                .execute(
+                        "import",
+                        cluster.uri(1).toString(),
+                        "--source-property=token=" + token,
+                        "--source-property=rest.client.tls.configurer-impl=io.waybill.cli.admin.Login$Trust",
+                        "--source-property=waybill.ca=" + cluster.authority(),
+                        "--namespace=" + team,
+                        "--uri=" + cluster.uri(0),
+                        "--credential=" + credential,
+                        "--ca=" + cluster.authority());
+        assertThat(status).as(out.toString()).isZero();
+        assertThat(out.toString()).contains("1 already there");
+    }
+
     @Test
     void aFileThatClaimsToBeCarriedOverIsCheckedToo() throws IOException {
         table.newAppend().appendFile(Commit.newFile(table)).commit();

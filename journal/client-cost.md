@@ -1,0 +1,45 @@
+# Keeping the Java client's work small
+
+## Problem
+
+A stock commit loads the table before and after, parses its whole history each time, and sleeps at least 21 ms in
+Iceberg's polling loops. For a strict commit all of that falls inside the writer's turn, while other writers wait.
+
+## Decisions
+
+- **Extend `RESTCatalog`, and replace only loads and commits.** Namespaces, views, creates and OAuth2 stay Iceberg's code,
+  over our transport. Engines relocate Jackson and HttpClient, so the client shades its own and passes only text to
+  Iceberg's parsers. The price is a second token request, because Iceberg keeps its session private.
+- **An append marks the table stale and loads nothing.** Schema, spec and location come from the version held.
+- **Snapshot commits go to `/transactions/commit`**, whose answer has no body and needs no metadata file. Sending every
+  commit that way failed Iceberg's test that each schema change is in the metadata log, so commits without a snapshot use
+  the table's endpoint.
+- **`operations()` is the only view that insists on a metadata file**, because engines serialize a table from it.
+- **No polling.** A same-thread executor would remove the sleeps, but would also read an overwrite's manifests one by one.
+  `JoiningExecutor` queues the task for Iceberg's workers, and its `isDone` runs or joins it. Updates inside a transaction
+  still poll: `BaseTransaction` cannot be extended, and callers cast to it.
+- **History stays text.** The first version parsed the snapshot log at each refresh, and every snapshot at each commit,
+  because `TableMetadata.buildFrom` asks for them. Now the current snapshot comes from a version without lists, and parsed
+  snapshots are shared between versions. They are held softly, since each keeps its manifest list once read.
+
+## Measured
+
+CPU of the calling thread, and median time. One run on three local nodes, with a load average of about 85 on 32 cores, so
+only the ratios mean much. Stock's manifest writing runs on other threads and is not in its CPU figure.
+
+| | Stock | Ours, first | Ours, now |
+| --- | --- | --- | --- |
+| Refresh after one append, 2,500 to 3,000 snapshots | 24-31 ms CPU, 40-44 ms | 3.7 ms CPU, 5.8 ms | 1.5 ms CPU, 3.7 ms |
+| Row delta at that length | 76-83 ms CPU, 154-158 ms | 36 ms CPU, 53 ms | 14 ms CPU, 41 ms |
+| Row delta on a new table | 57-62 ms | 25-31 ms | 27-28 ms |
+| Append of one file | | 0.54 ms CPU | 0.67 ms CPU, with the profiler on |
+
+An append's profile is flat: 35% HTTP, 18% building JSON, 11% the commit report, 7% the headers and token. A strict commit
+still grows with history, as Iceberg's builder copies the lists.
+
+## Bugs that Iceberg's catalog suites found
+
+Four of the 160 tests failed at first. One was the metadata log above. The metrics reporter was loaded and closed twice.
+Iceberg's JSON refuses a file whose partition does not match its spec, so such files now travel in a manifest. And a
+snapshot that the catalog built could have its parent's timestamp, because the ledger's time trails a writer's, so expiry
+by time could not tell the two apart. The catalog now stamps it at least a millisecond later.
