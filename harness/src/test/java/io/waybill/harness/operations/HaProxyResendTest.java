@@ -29,6 +29,7 @@ class HaProxyResendTest {
             POST   | /v1/namespaces/a/tables   | true  | {}                                      | 2
             POST   | /v1/namespaces/a/tables/t | false | {"updates":[{"action":"add-snapshot"}]} | 2
             POST   | /v1/transactions/commit   | false | [{"action": "add-snapshot"}]            | 2
+            DELETE | /v1/admin/members/n3      | true  | ''                                      | 1
             DELETE | /v1/namespaces/a/tables/t | false | ''                                      | 1
             POST   | /v1/namespaces/a/tables   | false | {"properties":{"action":"add-snapshot"}} | 1
             POST   | /v1/namespaces/a/tables/t | false | {"updates":[{"action":"add-schema"}]}   | 1

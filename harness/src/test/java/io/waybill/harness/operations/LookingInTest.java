@@ -24,6 +24,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -108,6 +109,19 @@ class LookingInTest {
         assertThat(operator.run("member", "add", "n9").error()).contains("id=host:httpPort:raftPort");
         assertThat(waybill("backup", "verify", cluster.dir().resolve("absent")).error())
                 .contains("not a sound backup");
+    }
+
+    @Test
+    void historyShowsTheEndOfALongOne() throws Exception {
+        catalog.createTable(TableIdentifier.of(DEPOT, "long"), SCHEMA);
+        for (int i = 0; i < 80; i++) {
+            assertThat(append("long", newKey(), "{}")).isEqualTo(200);
+        }
+
+        assertThat(operator.json("table", "history", "depot.long", "--limit", 50)
+                        .findValues("sequence"))
+                .extracting(JsonNode::asInt)
+                .isEqualTo(IntStream.range(0, 50).mapToObj(age -> 80 - age).toList());
     }
 
     @Test
