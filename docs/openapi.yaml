@@ -250,7 +250,8 @@ components:
         metadata:
           type: object
           description: |
-            Iceberg's TableMetadata. Unless `full`, it holds:
+            Iceberg's TableMetadata. It is the answer's last field, and its own last fields are the five lists below,
+            `snapshots` first, so a client that only appends can stop reading there. Unless `full`, it holds:
 
             - `refs`, `current-snapshot-id`, `last-sequence-number`, `last-updated-ms` and `next-row-id`, which replace
               the client's;

@@ -22,6 +22,11 @@ Iceberg's polling loops. For a strict commit all of that falls inside the writer
   because `TableMetadata.buildFrom` asks for them. Now the current snapshot comes from a version without lists, and parsed
   snapshots are shared between versions. They are held softly, since each keeps its manifest list once read.
 
+- **A first load stops before the lists.** With 30,000 tables, nearly every append in the load generator follows a cold
+  load, and a quarter of its CPU went on parsing. The lists come last in the answer, so they now stay compressed until
+  someone asks for a snapshot. The bytes still travel. Leaving them out was rejected: fetching them later could move the
+  table to a newer version under a writer that had already read it. The table below predates this change.
+
 ## Measured
 
 CPU of the calling thread, and median time. One run on three local nodes, with a load average of about 85 on 32 cores, so

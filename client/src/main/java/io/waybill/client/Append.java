@@ -91,8 +91,8 @@ final class Append implements AppendFiles {
 
     @Override
     public AppendFiles toBranch(String name) {
-        SnapshotRef ref = table.definition().ref(name);
-        if (name == null || (ref != null && ref.isTag())) {
+        SnapshotRef ref = table.ref(requireNonNull(name, "Invalid branch name: null"));
+        if (ref != null && ref.isTag()) {
             throw new IllegalArgumentException("Cannot append to " + name + ": it is not a branch");
         }
         branch = name;

@@ -54,7 +54,7 @@ final class RemoteTable {
 
     /** A version with this object's own changes to schema, properties and the like. It may lack its appends. */
     TableMetadata definition() {
-        return (isBehind(false) ? load(false) : held).brief();
+        return (isBehind(false) ? load(false) : held).definition();
     }
 
     /** A version with all of this object's own commits, and with a metadata file if that is asked for. */
@@ -82,12 +82,18 @@ final class RemoteTable {
         return paths.table(name) + "/" + endpoint;
     }
 
+    /** As of the last load. */
+    @Nullable
+    SnapshotRef ref(String name) {
+        return held.ref(name);
+    }
+
     /** The newest snapshot known to be on a branch, without a load. A new branch starts from main. */
     synchronized @Nullable Long headOf(String branch) {
         if (appended.containsKey(branch)) {
             return appended.get(branch);
         }
-        SnapshotRef ref = held.brief().ref(branch);
+        SnapshotRef ref = ref(branch);
         if (ref != null) {
             return ref.snapshotId();
         }
@@ -110,8 +116,7 @@ final class RemoteTable {
         String token = since.token();
         String query = "?file=" + withFile + (token == null ? "" : "&since=" + RESTUtil.encodeString(token));
         Answer answer = sender.send(Call.get(path("changes") + query, name));
-        Version loaded =
-                since.with(answer.orThrow(ErrorHandlers.tableErrorHandler()).json());
+        Version loaded = since.with(new Changes(answer.orThrow(ErrorHandlers.tableErrorHandler())));
         if (loaded != cached) {
             cache.put(name, loaded);
         }

@@ -65,7 +65,7 @@ public record Answer(int status, Map<String, String> headers, byte[] body) {
         throw new RESTException("Unhandled error: %s", error);
     }
 
-    private InputStream content() throws IOException {
+    public InputStream content() throws IOException {
         InputStream raw = new ByteArrayInputStream(body);
         return body.length > 0 && "gzip".equals(header("Content-Encoding")) ? new GZIPInputStream(raw, 8192) : raw;
     }
