@@ -5,6 +5,7 @@ import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.failover.FailoverCommand;
 import io.waybill.harness.faults.nemesis.Fault;
+import io.waybill.harness.faults.node.FaultyNode;
 import io.waybill.harness.faults.node.PlantedBug;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -55,6 +56,12 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--port", description = "The first of the cluster's hundred ports; 0 takes any that are free.")
     int port;
 
+    @Option(
+            names = "--cramped",
+            description =
+                    "Checkpoints every few seconds and caches next to nothing, so that faults also meet log truncation, catch-up from a checkpoint and eviction.")
+    boolean cramped;
+
     @Override
     public Integer call() throws IOException {
         Path dir = parent == null
@@ -63,8 +70,8 @@ public final class FaultsCommand implements Callable<Integer> {
         FaultRun run = new FaultRun(seed, rate, new PrintWriter(System.out, true, System.out.charset()));
         Report report;
         if (uris.isEmpty()) {
-            ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes);
-            try (LocalCluster cluster = (port == 0 ? plan : plan.port(port)).start()) {
+
+            try (LocalCluster cluster = plan(dir).start()) {
                 report = run.inflict(cluster, Fault.deal(kinds, faults, seed));
             }
         } else {
@@ -78,5 +85,13 @@ public final class FaultsCommand implements Callable<Integer> {
         report.save(dir.resolve("history.jsonl"));
         System.out.println("The history and the logs are in " + dir + ".");
         return 1;
+    }
+
+    private ClusterPlan plan(Path dir) {
+        ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes);
+        if (cramped) {
+            plan.jvmOptions("-D" + FaultyNode.CHECKPOINT_BYTES + "=300000").config("cache.size", "256KB");
+        }
+        return port == 0 ? plan : plan.port(port);
     }
 }
