@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -30,6 +31,8 @@ import org.apache.iceberg.exceptions.ValidationException;
 
 /** One process's share of a run. It starts each operation when it is due, whatever became of earlier ones. */
 public final class Shard implements Runnable {
+    private static final AtomicLong STARTED = new AtomicLong();
+
     /** While this many operations wait for a core, no more start, so that those under way do not time out unserved. */
     private final Semaphore unscheduled = new Semaphore(64, true);
 
@@ -60,7 +63,7 @@ public final class Shard implements Runnable {
     @Override
     public void run() {
         try (ExecutorService duplicates = Executors.newVirtualThreadPerTaskExecutor();
-                ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor();
+                ExecutorService operations = Executors.newThreadPerTaskExecutor(Shard::newThread);
                 ExecutorService dispatchers = Executors.newCachedThreadPool()) {
             // Compactions start ahead of the operations due before them, so they have a dispatcher of their own.
             Predicate<Arrival> early = arrival -> arrival.operation() == Operation.COMPACTION;
@@ -69,6 +72,12 @@ public final class Shard implements Runnable {
                 dispatchers.execute(() -> dispatch(group, early.negate(), operations, duplicates));
             });
         }
+    }
+
+    /** Virtual threads that initialise classes are pinned, and on a few cores they can deadlock. So the first are not virtual. */
+    private static Thread newThread(Runnable operation) {
+        return (STARTED.incrementAndGet() <= 300 ? Thread.ofPlatform().daemon() : Thread.ofVirtual())
+                .unstarted(operation);
     }
 
     public Progress progress() {

@@ -92,7 +92,9 @@ public final class Layout {
     public void forEachTable(IntConsumer work) {
         int budget = (int) (Runtime.getRuntime().maxMemory() >> 20) / 2;
         Semaphore megabytes = new Semaphore(budget, true);
-        IntStream.range(0, size())
+        // Classes are initialised on this thread, where that pins no virtual one.
+        work.accept(0);
+        IntStream.range(1, size())
                 .boxed()
                 .gather(Gatherers.mapConcurrent(128, table -> {
                     int cost = Math.clamp((8L * startingBytes(table)) >> 20, 1, budget);

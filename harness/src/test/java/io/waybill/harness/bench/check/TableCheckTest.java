@@ -1,0 +1,139 @@
+package io.waybill.harness.bench.check;
+
+import static io.waybill.harness.bench.workload.Operation.APPEND;
+import static io.waybill.harness.bench.workload.Operation.COMPACTION;
+import static io.waybill.harness.bench.workload.Operation.DELETE;
+import static io.waybill.harness.bench.workload.Operation.LOAD;
+import static io.waybill.harness.bench.workload.Operation.OVERWRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMultiset;
+import io.waybill.harness.bench.check.FinalTable.Link;
+import io.waybill.harness.bench.check.TableCheck.Deed;
+import io.waybill.harness.bench.log.Breach;
+import io.waybill.harness.bench.log.Event;
+import io.waybill.harness.bench.log.Event.Effect;
+import io.waybill.harness.bench.log.Event.Result;
+import io.waybill.harness.bench.workload.Operation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Each operation here has the same number as its file and its snapshot. */
+class TableCheckTest {
+    private final List<Deed> deeds = new ArrayList<>();
+    private final List<Link> chain = new ArrayList<>();
+
+    @Test
+    void acceptsAHistoryWhoseFilesWereRewrittenAndWhoseSnapshotsExpired() {
+        land(APPEND, 101, 0);
+        land(DELETE, 102, 1, 101L);
+        land(COMPACTION, 103, 2, 101L);
+        land(OVERWRITE, 104, 3, 103L);
+        chain.subList(1, 4).clear();
+
+        assertThat(breaches(104L)).isEmpty();
+    }
+
+    @Test
+    void anUnknownOutcomeMayBeEitherAndARefusalOnlyOne() {
+        tell(APPEND, 101, Result.GAVE_UP, true, 0, 0);
+        tell(APPEND, 102, Result.GAVE_UP, false, 0, 0);
+
+        assertThat(breaches()).isEmpty();
+        assertThat(breaches(101L)).isEmpty();
+        assertThat(breaches(102L)).containsExactly(Breach.APPLIED_THOUGH_REFUSED);
+    }
+
+    @Test
+    void findsALostOrRepeatedAppend() {
+        land(APPEND, 101, 0);
+
+        assertThat(breaches()).containsExactly(Breach.LOST);
+        assertThat(breaches(101L, 101L)).containsExactly(Breach.APPLIED_TWICE);
+    }
+
+    @Test
+    void aRewriteThatDidNotLandExcusesNoLoss() {
+        land(APPEND, 101, 0);
+        tell(COMPACTION, 102, Result.GAVE_UP, true, 1, 0, 101L);
+
+        assertThat(breaches()).containsExactly(Breach.LOST);
+        assertThat(breaches(102L)).isEmpty();
+    }
+
+    @Test
+    void findsAnAppendRepeatedAfterItsFileWasCompacted() {
+        land(APPEND, 101, 0);
+        land(COMPACTION, 102, 1, 101L);
+
+        assertThat(breaches(101L, 102L)).containsExactly(Breach.APPLIED_TWICE);
+    }
+
+    @Test
+    void findsTwoWinnersOnOneBase() {
+        land(APPEND, 101, 0);
+        tell(APPEND, 102, Result.DONE, false, 0, 1);
+
+        assertThat(breaches(101L, 102L)).containsExactly(Breach.FORKED_HISTORY);
+    }
+
+    @Test
+    void findsACompactionThatUndidADelete() {
+        land(APPEND, 101, 0);
+        land(DELETE, 102, 1, 101L);
+        land(COMPACTION, 103, 1, 101L);
+
+        assertThat(breaches(102L, 103L)).containsExactly(Breach.APPLIED_THOUGH_INVALID);
+    }
+
+    @Test
+    void findsAnOverwriteThatMissedAnAppend() {
+        land(APPEND, 101, 0);
+        land(APPEND, 102, 0);
+        land(OVERWRITE, 103, 1, 101L);
+
+        assertThat(breaches(102L, 103L)).containsExactly(Breach.APPLIED_THOUGH_INVALID);
+    }
+
+    @Test
+    void aLoadIsStaleOnlyIfItBeganAfterTheAcknowledgmentByMoreThanTheSkew() {
+        land(APPEND, 101, 0);
+        Event load = new Event(102, 0, false, LOAD, 1500, 1500, 1600, Result.DONE, false, 0, 0, List.of());
+        deeds.add(new Deed(load, Effect.ofLoad(0, 0), 2));
+        List<String> stale = new ArrayList<>();
+
+        StaleLoads.find(deeds, 600, stale::add);
+        assertThat(stale).isEmpty();
+        StaleLoads.find(deeds, 400, stale::add);
+        assertThat(stale).containsExactly("load 102 showed sequence 0 after append 101 had 1");
+    }
+
+    private void land(Operation operation, long id, long plannedAt, Long... files) {
+        chain.addFirst(new Link(id, chain.size() + 1));
+        tell(operation, id, Result.DONE, false, plannedAt, chain.size(), files);
+    }
+
+    private void tell(
+            Operation operation,
+            long id,
+            Result result,
+            boolean inDoubt,
+            long plannedAt,
+            long sequence,
+            Long... files) {
+        Effect effect = new Effect(0, 0, plannedAt, id, sequence, sequence, List.of(files));
+        deeds.add(new Deed(
+                new Event(id, 0, false, operation, 0, 0, 1000, result, inDoubt, 1, 0, List.of(effect)), effect, 1));
+    }
+
+    private List<Breach> breaches(Long... live) {
+        long last = chain.isEmpty() ? 0 : chain.getFirst().sequence();
+        FinalTable table =
+                new FinalTable(chain, chain.size(), last, ImmutableMultiset.copyOf(live), Set.of(), List.of());
+        List<Breach> found = new ArrayList<>();
+        new TableCheck(table, deeds, (breach, _) -> found.add(breach)).run(false);
+        return found;
+    }
+}

@@ -1,0 +1,72 @@
+package io.waybill.harness.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.waybill.harness.bench.log.Event;
+import io.waybill.harness.bench.log.Event.Result;
+import io.waybill.harness.bench.workload.Operation;
+import io.waybill.harness.bench.workload.Workload;
+import io.waybill.harness.bench.workload.Workload.BlobLatency;
+import io.waybill.harness.bench.workload.Workload.Fault;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FiguresTest {
+    private final Fault kill = new Fault(50, 10, Fault.Action.KILL, Fault.Target.LEADER);
+    private final Workload workload =
+            new Workload(1, 110, 10, BlobLatency.NONE, 0, List.of(), List.of(), List.of(kill));
+    private final Tally tally = new Tally(new Timing(workload, List.of(new Outage(kill, 50, "n1", List.of()))));
+
+    @Test
+    void givingUpIsInfinitelySlowAndBeingInvalidIsCountedApart() {
+        IntStream.rangeClosed(1, 99).forEach(millis -> tally.add(append(20_000, millis, Result.DONE)));
+        tally.add(append(20_000, 9_000, Result.REFUSED));
+        tally.add(append(20_000, 5, Result.GAVE_UP));
+
+        assertThat(tally.figures().commits().p99Ms()).isCloseTo(99, within(0.1));
+        assertThat(tally.figures().commits().maxMs()).isInfinite();
+        assertThat(tally.figures().refusedAsInvalid()).isEqualTo(1);
+
+        tally.add(append(20_000, 5, Result.GAVE_UP));
+        assertThat(tally.figures().commits().p99Ms()).isInfinite();
+    }
+
+    @Test
+    void steadyLeavesOutWarmUpAndFiveSecondsOfEachFault() {
+        tally.add(append(9_999, 700, Result.DONE));
+        tally.add(append(54_999, 800, Result.DONE));
+        assertThat(tally.figures().steadyAppendP99Ms()).isNull();
+
+        tally.add(append(55_000, 30, Result.DONE));
+        assertThat(tally.figures().steadyAppendP99Ms()).isCloseTo(30, within(0.1));
+        assertThat(tally.figures().commits().maxMs()).isCloseTo(800, within(1.0));
+    }
+
+    @Test
+    void aBacklogThatClearsAfterTheRunIsNotThroughput() {
+        tally.add(append(100_000, 1_000, Result.DONE));
+        tally.add(append(100_000, 20_000, Result.DONE));
+
+        assertThat(tally.figures().offeredCommitsPerS()).isEqualTo(0.02);
+        assertThat(tally.figures().commitsPerS()).isEqualTo(0.01);
+    }
+
+    @Test
+    void aGapIsTimeWithCommitsWaitingAndNoneAcknowledged() {
+        Gaps gaps = new Gaps();
+        gaps.add(append(1_000, 10, Result.DONE));
+        gaps.add(append(9_000, 900, Result.DONE));
+        gaps.add(append(9_100, 100, Result.DONE));
+
+        assertThat(gaps.longestMillis(9.5, 12)).isEqualTo(700);
+        assertThat(gaps.longestMillis(2, 8)).isZero();
+    }
+
+    private static Event append(long dueMillis, long tookMillis, Result result) {
+        long due = dueMillis * 1000;
+        return new Event(
+                1, 0, false, Operation.APPEND, due, due, due + tookMillis * 1000, result, false, 1, 0, List.of());
+    }
+}
