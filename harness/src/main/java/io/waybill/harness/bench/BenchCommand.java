@@ -56,6 +56,12 @@ public final class BenchCommand implements Callable<Integer> {
     boolean strict;
 
     @Option(
+            names = "--closed-loop",
+            paramLabel = "N",
+            description = "Measures capacity: keeps at most N operations under way, and times each from its start.")
+    int closedLoop;
+
+    @Option(
             names = "--property",
             paramLabel = "KEY=VALUE",
             description = "An Iceberg client property, such as s3.endpoint.")
@@ -99,6 +105,7 @@ public final class BenchCommand implements Callable<Integer> {
                 name,
                 workload,
                 strict,
+                closedLoop,
                 rehearse != null ? rehearse : Rehearsal.defaultSeconds(workload),
                 uris.isEmpty(),
                 System.currentTimeMillis());
@@ -122,7 +129,8 @@ public final class BenchCommand implements Callable<Integer> {
     private int drive(Run run, RunFolder folder, Function<RunClock, ClusterRecord> companion)
             throws IOException, InterruptedException {
         Workload workload = run.workload();
-        int count = processes > 0 ? processes : (int) Math.clamp(workload.peakRate() / 8000, 2, 16);
+        int count =
+                processes > 0 ? processes : closedLoop > 0 ? 2 : (int) Math.clamp(workload.peakRate() / 8000, 2, 16);
         folder.save(run);
         Console.say("Starting %,d workers in %d processes%s"
                 .formatted(workload.workerCount(), count, run.rehearsal() == null ? "" : ", and rehearsing"));

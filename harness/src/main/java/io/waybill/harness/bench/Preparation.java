@@ -32,7 +32,13 @@ import org.jspecify.annotations.Nullable;
  * @param ownCluster whether the generator controls the catalog's processes and disks
  */
 record Preparation(
-        String name, Workload workload, boolean strict, double rehearsalSeconds, boolean ownCluster, long nowMillis) {
+        String name,
+        Workload workload,
+        boolean strict,
+        int closedLoop,
+        double rehearsalSeconds,
+        boolean ownCluster,
+        long nowMillis) {
     /** The first step, on a cluster that has not started yet. */
     void loadKeys(LocalCluster cluster) throws IOException {
         if (loadsKeys()) {
@@ -59,6 +65,7 @@ record Preparation(
                     name,
                     workload,
                     strict,
+                    closedLoop,
                     target,
                     namespace,
                     warehouse.root(),
@@ -76,7 +83,7 @@ record Preparation(
         } catch (IllegalStateException | UncheckedIOException e) {
             throw new Failure("Set-up failed. " + e.getMessage(), e);
         } catch (Interruption.GaveUp e) {
-            throw new Failure("Set-up failed. The catalog has given no final answer for 30 s.", e);
+            throw new Failure("Set-up failed. The catalog has given no final answer for 30 s: " + e.getMessage(), e);
         }
     }
 
@@ -89,6 +96,7 @@ record Preparation(
                 name,
                 Rehearsal.of(workload, rehearsalSeconds),
                 strict,
+                0,
                 target,
                 namespace,
                 warehouse.root(),
@@ -110,6 +118,10 @@ record Preparation(
 
     private List<String> notes(boolean waybill) {
         List<String> notes = new ArrayList<>();
+        if (closedLoop > 0) {
+            notes.add("A closed loop of " + closedLoop
+                    + " operations: rates are upper limits, and times count from the actual start.");
+        }
         if (!waybill && workload.groups().stream().anyMatch(group -> group.client() == Group.Client.NATIVE)) {
             notes.add("The catalog is not Waybill, so the native groups use stock clients.");
         }

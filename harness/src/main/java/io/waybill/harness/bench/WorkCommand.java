@@ -59,7 +59,13 @@ final class WorkCommand implements Callable<Integer> {
             rehearse(run.rehearsal(), breaches);
             Instant start = awaitStart(folder);
             RunClock clock = RunClock.startingAt(start);
-            Shard shard = new Shard(run, crew, clock, Pace.open(), log::add, breaches);
+            Shard shard = new Shard(
+                    run,
+                    crew,
+                    clock,
+                    run.closedLoop() > 0 ? new Pace(Math.ceilDiv(run.closedLoop(), shards), true) : Pace.open(),
+                    log::add,
+                    breaches);
             var cores = CompletableFuture.supplyAsync(
                     () -> CpuMeter.measure(Map.of("", ProcessHandle.current()::pid), run.workload(), clock),
                     Thread::startVirtualThread);
@@ -82,14 +88,9 @@ final class WorkCommand implements Callable<Integer> {
     private void rehearse(@Nullable Run rehearsal, Findings breaches) {
         if (rehearsal != null) {
             try (Crew crew = new Crew(rehearsal, number, shards)) {
-                new Shard(
-                                rehearsal,
-                                crew,
-                                new RunClock(System.nanoTime()),
-                                Pace.gentle(rehearsal.workload()),
-                                _ -> {},
-                                breaches)
-                        .run();
+                // A few operations at a time leave cores to the compilers.
+                Pace gentle = new Pace(Runtime.getRuntime().availableProcessors(), true);
+                new Shard(rehearsal, crew, new RunClock(System.nanoTime()), gentle, _ -> {}, breaches).run();
             }
         }
     }

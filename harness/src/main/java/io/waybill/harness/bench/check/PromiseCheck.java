@@ -60,7 +60,7 @@ public final class PromiseCheck {
             IntStream.range(0, passes).forEach(pass -> check.pass(pass, passes));
             return check.breaches;
         } catch (Interruption.GaveUp e) {
-            throw new Failure("The catalog does not answer, so its tables cannot be checked.", e);
+            throw new Failure("The catalog does not answer, so its tables cannot be checked: " + e.getMessage(), e);
         }
     }
 

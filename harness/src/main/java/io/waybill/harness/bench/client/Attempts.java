@@ -41,6 +41,7 @@ public final class Attempts {
     private long replyBytes;
     private long largestReply;
     private boolean inDoubt;
+    private String lastProblem = "";
     private OptionalLong acknowledgedNanos = OptionalLong.empty();
 
     /** @param later runs each late duplicate on a thread of its own */
@@ -114,7 +115,7 @@ public final class Attempts {
     /** Waits before a retry, at least as long as the catalog asked, or gives up. */
     void pause(long leastMillis) {
         if (habits.retry() == Retry.NONE) {
-            throw new Interruption.GaveUp();
+            throw new Interruption.GaveUp(lastProblem);
         }
         long millis = Math.max(leastMillis, habits.retry().waitMillis(retries++, random));
         requireTime(millis);
@@ -147,6 +148,7 @@ public final class Attempts {
     }
 
     <T> Reply<T> count(Reply<T> answer) {
+        lastProblem = answer.problem();
         replyBytes += answer.bytes();
         largestReply = Math.max(largestReply, answer.bytes());
         return answer;
@@ -154,7 +156,7 @@ public final class Attempts {
 
     private void requireTime(long millis) {
         if (timeLeft().toMillis() <= millis) {
-            throw new Interruption.GaveUp();
+            throw new Interruption.GaveUp(lastProblem);
         }
     }
 

@@ -172,7 +172,7 @@ final class PlainAppend {
         client.report(
                 witness.table(),
                 ImmutableCommitReport.builder()
-                        .tableName(layout.name(witness.table()).toString())
+                        .tableName("bench." + layout.name(witness.table()))
                         .snapshotId(witness.snapshotId())
                         .operation(DataOperations.APPEND)
                         .sequenceNumber(witness.sequence())

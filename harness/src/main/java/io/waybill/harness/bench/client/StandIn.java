@@ -97,7 +97,7 @@ final class StandIn implements Client {
         WitnessedTable witnessed = new WitnessedTable(plain, witness, plain::lastSequence, refreshed);
 
         return new BaseTable(
-                witnessed, layout.name(witness.table()).toString(), report -> report(witness.table(), report));
+                witnessed, "bench." + layout.name(witness.table()), report -> report(witness.table(), report));
     }
 
     @Override

@@ -39,7 +39,13 @@ public record Warehouse(String root, Map<String, String> storage) {
         Map<String, Object> column = Map.of("id", 1, "name", "id", "required", true, "type", "long");
         JsonNode probe = session.create(
                 session.paths().tables(Namespace.of(namespace)),
-                Map.of("name", "probe", "schema", Map.of("type", "struct", "fields", List.of(column))));
+                Map.of(
+                        "name",
+                        "probe",
+                        "stage-create",
+                        false,
+                        "schema",
+                        Map.of("type", "struct", "fields", List.of(column))));
         Map<String, String> storage = new TreeMap<>();
         probe.path("config")
                 .properties()

@@ -38,7 +38,7 @@ final class Admission {
                 * tables.stream().mapToLong((stock ? whole : latest)::get).sum();
         int cost = bytes < SMALL_BYTES ? 0 : (int) Math.min(bytes >> 10, budgetKilobytes);
         if (cost > 0 && !tryAcquireUninterruptibly(kilobytes, cost, attempts.timeLeft())) {
-            throw new Interruption.GaveUp();
+            throw new Interruption.GaveUp("The generator had no memory for it");
         }
         try {
             operation.run();

@@ -1,24 +1,23 @@
 package io.waybill.harness.bench.worker;
 
 import com.sun.management.UnixOperatingSystemMXBean;
-import io.waybill.harness.bench.workload.Workload;
 import java.lang.management.ManagementFactory;
 
 /**
- * The limits on starting operations. One that they hold back starts late, and is still timed from when it was due.
+ * How many operations a process has under way, and what becomes of one that this holds back.
  *
- * @param stopMicros when operations that have not started are dropped
+ * @param closed whether it is timed from when it starts, and dropped at the end of the run; otherwise it is late
  */
-public record Pace(int mostInFlight, long stopMicros) {
+public record Pace(int mostInFlight, boolean closed) {
     /** Every operation when it is due, for as many as the process has sockets and memory. */
     public static Pace open() {
         long files = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
-        return new Pace((int) Math.min(files / 3, Runtime.getRuntime().maxMemory() / (512 << 10)), Long.MAX_VALUE);
+        return new Pace((int) Math.min(files / 3, Runtime.getRuntime().maxMemory() / (512 << 10)), false);
     }
 
-    /** A few operations at a time, which leaves cores to the compilers. */
-    public static Pace gentle(Workload workload) {
-        return new Pace(Runtime.getRuntime().availableProcessors(), Workload.micros(workload.durationSeconds()));
+    /** A group's part, by its share of the rate. A small group must not be starved by the rounding. */
+    int slots(double share) {
+        return (int) Math.max(closed ? 2 : mostInFlight / 16.0, Math.round(share * mostInFlight));
     }
 }

@@ -94,17 +94,19 @@ public final class Shard implements Runnable {
     }
 
     private void dispatch(int group, Predicate<Arrival> wanted, Executor operations, Executor duplicates) {
-        double share = (workload.groups().get(group).peakRate() / workload.peakRate()
-                        + 1.0 / workload.groups().size())
-                / 2;
-        Semaphore slots = new Semaphore((int) Math.max(2, share * pace.mostInFlight()));
+        Semaphore slots = new Semaphore(pace.slots(workload.groups().get(group).peakRate() / workload.peakRate()));
+        long stop = pace.closed() ? Workload.micros(workload.durationSeconds()) : Long.MAX_VALUE;
         for (Schedule schedule = run.schedule(group, stage.layout());
-                schedule.hasNext() && stage.clock().micros() < pace.stopMicros(); ) {
+                schedule.hasNext() && stage.clock().micros() < stop; ) {
             Arrival arrival = requireNonNull(schedule.next());
             Client client = crew.clientFor(arrival);
             if (client != null && wanted.test(arrival)) {
                 stage.clock().sleepUntil(arrival.startMicros());
-                start(operations, slots, () -> record(perform(arrival, client, duplicates)));
+                start(
+                        operations,
+                        slots,
+                        () -> record(perform(
+                                pace.closed() ? arrival.dueAt(stage.clock().micros()) : arrival, client, duplicates)));
             }
         }
     }
@@ -143,7 +145,7 @@ public final class Shard implements Runnable {
                 arrival.worker() == Arrival.REAL_STOCK,
                 errand.operation(),
                 arrival.dueMicros(),
-                started + arrival.dueMicros() - arrival.startMicros(),
+                pace.closed() ? started : started + arrival.dueMicros() - arrival.startMicros(),
                 stage.clock().microsAt(acknowledged.orElseGet(System::nanoTime)),
                 acknowledged.isPresent() ? Result.DONE : result,
                 attempts.inDoubt(),

@@ -16,6 +16,10 @@ public record Arrival(
 
     private static final long COMPACTION_LEAD_MICROS = 5_000_000;
 
+    public Arrival dueAt(long micros) {
+        return new Arrival(id, group, worker, operation, tables, micros, seed);
+    }
+
     /** When the worker begins: a compaction is planned ahead of being due. */
     public long startMicros() {
         return operation == Operation.COMPACTION ? Math.max(0, dueMicros - COMPACTION_LEAD_MICROS) : dueMicros;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that worker processes, the check and the report need to know about a run.
  *
+ * @param closedLoop if above 0, how many operations are kept under way in place of the open loop
  * @param root the location under which its tables lie
  * @param storage the properties of the FileIO that reaches them
  * @param keysLoadedAtMillis the time from which the ages of the existing keys count, or 0 if none were loaded
@@ -25,6 +26,7 @@ public record Run(
         String name,
         Workload workload,
         boolean strict,
+        int closedLoop,
         Target target,
         String namespace,
         String root,

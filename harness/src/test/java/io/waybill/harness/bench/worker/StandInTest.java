@@ -122,7 +122,8 @@ class StandInTest {
                         new Target(List.of(wire.uri()), true, Map.of("rest-metrics-reporting-enabled", "true")))) {
             Session session = untapped.session(0);
             Warehouse warehouse = Warehouse.discover(session, namespace);
-            Run run = new Run("", workload, strict, direct, namespace, warehouse.root(), Map.of(), 0, List.of(), null);
+            Run run =
+                    new Run("", workload, strict, 0, direct, namespace, warehouse.root(), Map.of(), 0, List.of(), null);
             Tables.create(run, List.of(session));
             Layout layout = run.layout();
             FileIO io = run.openStorage();
@@ -161,6 +162,8 @@ class StandInTest {
     private static String describe(Heard heard, Run run) {
         try {
             Map<String, String> headers = new TreeMap<>(heard.headers());
+            // The encodings offered besides gzip depend on the class path.
+            headers.computeIfPresent("accept-encoding", (_, offered) -> "gzip: " + offered.contains("gzip"));
             Stream.of("if-none-match", "waybill-client").forEach(name -> headers.replace(name, "some"));
             String body =
                     heard.body().isEmpty() ? "" : JSON.writeValueAsString(JSON.readValue(heard.body(), Map.class));
