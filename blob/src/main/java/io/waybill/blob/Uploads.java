@@ -117,8 +117,11 @@ record Uploads(BlobStore store, Downloads downloads) {
         return marker + number;
     }
 
+    /** AWS SDKs before 2.30 take an ETag for an MD5 digest, and fail the upload, unless they are told of KMS. */
     private static Reply withEtag(String etag) {
-        return response -> response.putHeader("etag", etag).end();
+        return response -> response.putHeader("etag", etag)
+                .putHeader("x-amz-server-side-encryption", "aws:kms")
+                .end();
     }
 
     private static Xml result(String name, S3Request request) {
