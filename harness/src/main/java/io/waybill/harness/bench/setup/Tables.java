@@ -35,9 +35,11 @@ public final class Tables {
 
     private final Layout layout;
     private final FileIO io;
+    private final boolean gzip;
     private final long newestMillis = System.currentTimeMillis() - AGE.toMillis();
 
-    private Tables(Layout layout, FileIO io) {
+    private Tables(Layout layout, FileIO io, boolean gzip) {
+        this.gzip = gzip;
         this.layout = layout;
         this.io = io;
     }
@@ -45,16 +47,16 @@ public final class Tables {
     public static void create(Run run, List<Session> sessions) {
         Layout layout = run.layout();
         try (FileIO io = run.openStorage()) {
-            Tables tables = new Tables(layout, io);
+            // Not every catalog reads a compressed metadata file.
+            Tables tables = new Tables(layout, io, run.target().waybill());
             IntStream.range(0, Layout.PARTITIONS).forEach(file -> layout.write(io, 0, file));
             layout.forEachTable(table -> tables.register(table, sessions.get(table % sessions.size())));
         }
     }
 
     private void register(int table, Session session) {
-        String file = layout.metadataPath(table, "00000-" + UUID.randomUUID() + ".gz.metadata.json");
-        try (OutputStream out = new GZIPOutputStream(io.newOutputFile(file).createOrOverwrite(), 1 << 14);
-                JsonGenerator json = JsonUtil.mapper().createGenerator(out)) {
+        String file = layout.metadataPath(table, "00000-" + UUID.randomUUID() + (gzip ? ".gz" : "") + ".metadata.json");
+        try (JsonGenerator json = JsonUtil.mapper().createGenerator(open(file))) {
             writeMetadata(table, json);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -65,6 +67,11 @@ public final class Tables {
                 .put("metadata-location", file);
         session.submit(session.paths().register(layout.name(table).namespace()), session.newKey(), request.toString())
                 .requireSuccess();
+    }
+
+    private OutputStream open(String file) throws IOException {
+        OutputStream out = io.newOutputFile(file).createOrOverwrite();
+        return gzip ? new GZIPOutputStream(out, 1 << 14) : out;
     }
 
     /** Streamed, because Iceberg's builder would take quadratic time over a long history. */

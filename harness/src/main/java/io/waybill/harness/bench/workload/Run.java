@@ -77,7 +77,9 @@ public record Run(
     public Schedule schedule(int index, Layout layout) {
         Workload driven = driven();
         Group group = driven.groups().get(index);
-        double sample = runsStock(group) ? Math.min(REAL_SHARE, REAL_RATE / group.peakRate()) : 0;
+        // In a closed loop the rate is only a limit.
+        double share = closedLoop > 0 ? 0.001 : Math.min(REAL_SHARE, REAL_RATE / group.peakRate());
+        double sample = runsStock(group) ? share : 0;
         return new Schedule(driven, index, layout.tablesOf(group.tables()), counts(index) ? sample : 1);
     }
 
