@@ -150,7 +150,11 @@ public final class Catalog {
     }
 
     private Decision propose(Request request, Body body, Ticket ticket) {
-        if (request.caller().denial() != null) {
+        // A snapshot may have landed before its writer lost the grant, which only the pipeline can tell.
+        boolean addsSnapshot =
+                (request.operation() == Operation.COMMIT_TABLE || request.operation() == Operation.COMMIT_TRANSACTION)
+                        && TableWrites.snapshotMillis(body.json()) != null;
+        if (request.caller().denial() != null && !addsSnapshot) {
             throw new Refusal(Problem.FORBIDDEN, request.caller().denial());
         }
         Function<Function<Transaction, Outcome>, Decision> transact = work -> decider.transact(ticket, work);

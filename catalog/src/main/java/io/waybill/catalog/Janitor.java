@@ -5,12 +5,14 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Expiry;
 import io.waybill.tables.commit.Purge;
@@ -26,7 +28,6 @@ import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -69,10 +70,10 @@ final class Janitor {
                 jobs.add(() -> erase(table));
             }
         });
-        List<Map.Entry<byte[], String>> garbage = new ArrayList<>();
-        Garbage.scanDue(ledger.rows(), ledger.now(), (key, location) -> {
-            if (owns.test(TableIdentifier.of(location))) {
-                garbage.add(Map.entry(key, location));
+        List<Garbage> garbage = new ArrayList<>();
+        Garbage.scanDue(ledger.rows(), ledger.now(), file -> {
+            if (owns.test(TableIdentifier.of(file.location()))) {
+                garbage.add(file);
             }
             return garbage.size() < MAX_GARBAGE_PER_SWEEP;
         });
@@ -88,6 +89,11 @@ final class Janitor {
             LOG.warn(
                     "Maintenance failed and will be tried again: {}",
                     MetadataJson.quote(String.valueOf(e.getMessage())));
+        } catch (UnavailableException e) {
+            throw e;
+        } catch (RuntimeException e) {
+            // Jobs run in a fixed order, so one that always fails would otherwise starve those after it.
+            LOG.error("Maintenance failed", e);
         }
     }
 
@@ -128,15 +134,12 @@ final class Janitor {
             return;
         }
         Transaction transaction = new Transaction(ledger.rows());
-        byte[] uuidKey = Names.uuidKey(table.definition().metadata().uuid());
-        // Otherwise its files have been registered again, as another table.
-        if (Objects.equals(Names.tableId(transaction.get(uuidKey)), tableId)) {
-            transaction.delete(uuidKey);
-            if (dropped.purge()) {
-                new Purge(table, warehouse).run();
-            }
+        String uuid = table.definition().metadata().uuid();
+        if (dropped.purge() && Uuids.tables(ledger.rows(), uuid).equals(List.of(tableId))) {
+            new Purge(table, warehouse).run();
         }
         if (transaction.exists(dropped.key())) {
+            transaction.delete(Uuids.key(uuid, tableId));
             transaction.delete(dropped.key());
             transaction.delete(Changed.key(tableId));
             transaction.edit(List.of(new Edit.DeleteRange(
@@ -145,9 +148,13 @@ final class Janitor {
         }
     }
 
-    private void delete(List<Map.Entry<byte[], String>> files) {
-        warehouse.parallel().forEach(files, file -> warehouse.delete(file.getValue()));
-        propose(List.of(), Lists.transform(files, file -> new Edit.Delete(file.getKey())));
+    private void delete(List<Garbage> files) {
+        warehouse.parallel().forEach(files, file -> {
+            if (!Uuids.isShared(ledger.rows(), file.tableUuid())) {
+                warehouse.delete(file.location());
+            }
+        });
+        propose(List.of(), Lists.transform(files, file -> new Edit.Delete(file.key())));
     }
 
     private void propose(List<Condition> conditions, List<Edit> edits) {

@@ -13,6 +13,7 @@ import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Commit;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.owner.TableChange;
@@ -119,8 +120,7 @@ final class TableWrites {
         Change append =
                 new Append(body, !Boolean.FALSE.equals(request.caller().rebase()), random, snapshots, manifests);
         List<TableChange> changes = List.of(new TableChange(request.table(), Naming.KEEP, append));
-        return pipeline.commit(
-                new Commit(ticket, request.caller().client(), confined(request, changes), manifests, false));
+        return pipeline.commit(new Commit(ticket, request.caller(), confined(request, changes), manifests, false));
     }
 
     Decision create(Request request, JsonNode body, Ticket ticket) {
@@ -157,8 +157,8 @@ final class TableWrites {
     }
 
     private Decision commit(Request request, Ticket ticket, List<TableChange> changes, boolean aged) {
-        return pipeline.commit(new Commit(
-                ticket, request.caller().client(), confined(request, changes), new Uploads(warehouse), aged));
+        return pipeline.commit(
+                new Commit(ticket, request.caller(), confined(request, changes), new Uploads(warehouse), aged));
     }
 
     private List<TableChange> confined(Request request, List<TableChange> changes) {
@@ -173,7 +173,7 @@ final class TableWrites {
 
     /** A staged table brings its own UUID, and another table's UUID would give it that table's home. */
     private Territory homeOf(TableIdentifier name, TableMetadata table) {
-        if (ledger.rows().get(Names.uuidKey(table.uuid())) != null) {
+        if (!Uuids.tables(ledger.rows(), table.uuid()).isEmpty()) {
             throw new Refusal(Problem.FORBIDDEN, "Another table has the UUID " + table.uuid());
         }
         return new Territory(Homes.of(name, table.uuid(), ledger.rows(), warehouse), Map.of());

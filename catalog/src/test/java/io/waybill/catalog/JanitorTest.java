@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -146,13 +147,76 @@ class JanitorTest {
         catalog.append("t");
         String file = catalog.load("t").metadataFileLocation();
         catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
-        catalog.send(Operation.REGISTER_TABLE, "", "{\"name\": \"again\", \"metadata-location\": \"" + file + "\"}");
+        register("again", file);
 
         sweepAfter(Duration.ofHours(26));
 
         assertThat(catalog.table("again", "reader").newScan().planFiles())
                 .singleElement()
                 .matches(task -> catalog.files.contains(task.file().location()));
+    }
+
+    @Test
+    void aPurgeOfARegisteredCopySparesTheOriginal() {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+        register("copy", catalog.load("t").metadataFileLocation());
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "copy", Map.of("purgeRequested", "true"));
+
+        sweepAfter(Duration.ofHours(26));
+
+        assertThat(catalog.table("t", "reader").newScan().planFiles()).hasSize(1);
+    }
+
+    @Test
+    void garbageIsSparedOnceAnOlderVersionHasBeenRegistered() {
+        catalog.create("t", EXPIRING);
+        catalog.append("t");
+        String older = catalog.load("t").metadataFileLocation();
+        catalog.append("t");
+        sweepAfter(Duration.ofMinutes(2));
+        register("recovered", older);
+
+        sweepAfter(Duration.ofHours(2));
+
+        assertThat(catalog.table("recovered", "reader").newScan().planFiles()).hasSize(1);
+    }
+
+    @Test
+    void aRetentionThatIsNotANumberExpiresNothing() {
+        catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "90 days"));
+        IntStream.range(0, 3).forEach(_ -> catalog.append("t"));
+
+        sweepAfter(Duration.ofDays(10));
+
+        assertThat(catalog.load("t").snapshots()).hasSize(3);
+    }
+
+    @Test
+    void aRestoredStreamCannotRepeatEarlierCheckpointsAfterExpiry() {
+        catalog.create("t", EXPIRING);
+        IntFunction<Integer> checkpoint = id -> {
+            Map<String, String> marks = Map.of("flink.job-id", "j", "flink.max-committed-checkpoint-id", "" + id);
+            return catalog.send(
+                            Operation.APPEND,
+                            "t",
+                            TestCatalog.appendOf(catalog.newFile(0))
+                                    .putPOJO("summary", marks)
+                                    .toString())
+                    .status();
+        };
+        assertThat(checkpoint.apply(9)).isEqualTo(200);
+        assertThat(checkpoint.apply(10)).isEqualTo(200);
+        catalog.append("t");
+        sweepAfter(Duration.ofHours(25));
+
+        assertThat(checkpoint.apply(9)).isEqualTo(422);
+        assertThat(checkpoint.apply(11)).isEqualTo(200);
+    }
+
+    private void register(String name, String file) {
+        String body = "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(name, file);
+        assertThat(catalog.send(Operation.REGISTER_TABLE, "", body).status()).isEqualTo(200);
     }
 
     private void sweepAfter(Duration time) {

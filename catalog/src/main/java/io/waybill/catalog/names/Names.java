@@ -9,7 +9,6 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -43,11 +42,6 @@ public final class Names {
 
     static Packer childrenOf(Namespace namespace) {
         return write(namespace, new Packer().tag('s'));
-    }
-
-    /** Finds the table that last had a UUID, whatever has become of its name. */
-    public static byte[] uuidKey(String uuid) {
-        return new Packer().tag('u').text(uuid.toLowerCase(Locale.ROOT)).pack();
     }
 
     public static byte[] tableRow(long tableId) {

@@ -1,5 +1,6 @@
 package io.waybill.catalog.owner;
 
+import io.waybill.catalog.Caller;
 import io.waybill.catalog.keys.Ticket;
 import io.waybill.tables.files.Uploads;
 import java.util.List;
@@ -7,8 +8,8 @@ import java.util.List;
 /**
  * A request that changes one or more tables, all or none.
  *
- * @param client whose turns it takes
+ * @param caller whose turns it takes, and whose grants may forbid it
  * @param sharedFiles files that the changes write for all attempts
  * @param aged it has no key and is too old to rule out an earlier copy, so a refusal must not say that it never landed
  */
-public record Commit(Ticket ticket, String client, List<TableChange> changes, Uploads sharedFiles, boolean aged) {}
+public record Commit(Ticket ticket, Caller caller, List<TableChange> changes, Uploads sharedFiles, boolean aged) {}

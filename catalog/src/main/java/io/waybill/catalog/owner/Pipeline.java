@@ -65,15 +65,16 @@ public final class Pipeline {
     public Decision commit(Commit commit) {
         List<TableIdentifier> names =
                 commit.changes().stream().map(TableChange::name).toList();
-        Writer writer =
-                new Writer(commit.client(), commit.changes().getFirst().change().snapshotId());
+        Writer writer = new Writer(
+                commit.caller().client(), commit.changes().getFirst().change().snapshotId());
         List<Step> attempts = new ArrayList<>();
         Decision decision = untilDecided(() -> {
             Transaction transaction = new Transaction(ledger.rows());
             List<Target> targets = commit.changes().stream()
                     .map(change -> new Target(change, transaction, lanes, platform.random()))
                     .toList();
-            boolean doomed = warehouse.parallel().map(targets, this::prepare).contains(false);
+            boolean doomed = commit.caller().denial() != null
+                    || warehouse.parallel().map(targets, this::prepare).contains(false);
             try (Turns.Pass pass = turns.pass(names, writer, doomed)) {
                 Step step = newStep(transaction);
                 attempts.add(step);
@@ -155,6 +156,9 @@ public final class Pipeline {
         Map<Lane, TableState> made = new HashMap<>();
         Decision decision;
         try {
+            if (commit.caller().denial() != null) {
+                throw denied(commit.caller().denial(), targets, drafts);
+            }
             Receipt earlier = landedBefore(targets, drafts);
             if (earlier != null) {
                 decision = Decision.replay(new Outcome.Committed(earlier));
@@ -184,6 +188,18 @@ public final class Pipeline {
                 .filter(target -> target.change().snapshotId() != null)
                 .toList();
         return Change.allOrNone(adding, target -> target.landedBefore(drafts.get(target.lane()), ledger.rows()));
+    }
+
+    /** A grant may have been revoked after an earlier copy landed, and a 403 would make the client delete its files. */
+    private Refusal denied(String reason, List<Target> targets, Map<Lane, Draft> drafts) {
+        try {
+            if (landedBefore(targets, drafts) == null) {
+                return new Refusal(Problem.FORBIDDEN, reason);
+            }
+        } catch (Refusal _) {
+            // Part of it has landed. The details are not for this caller.
+        }
+        return Refusal.alreadyCommitted("The commit's files may be in the table already. " + reason, null);
     }
 
     /** Clients delete their files at a 400 or 404 too, and an earlier copy may be in a table with another name by now. */

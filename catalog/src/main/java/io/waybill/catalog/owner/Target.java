@@ -3,6 +3,7 @@ package io.waybill.catalog.owner;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
@@ -14,6 +15,7 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -68,8 +70,11 @@ final class Target {
         if (receipt != null || uuid == null || isMeant) {
             return receipt;
         }
-        Long formerId = Names.tableId(rows.get(Names.uuidKey(uuid)));
-        return formerId == null ? null : change().landedElsewhere(new Lineage(formerId, new Overlay(rows, List.of())));
+        return Uuids.tables(rows, uuid).stream()
+                .map(id -> change().landedElsewhere(new Lineage(id, new Overlay(rows, List.of()))))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */
@@ -96,7 +101,7 @@ final class Target {
         }
         if (creates()) {
             transaction.put(Names.key(name), Names.tableRow(table.id()));
-            transaction.put(Names.uuidKey(table.definition().metadata().uuid()), Names.tableRow(table.id()));
+            transaction.put(Uuids.key(table.definition().metadata().uuid(), table.id()), Uuids.row(table.id()));
         }
         new Changed(table.id(), name).record(transaction);
         return table;

@@ -9,6 +9,7 @@ import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -74,8 +76,19 @@ record Delta(
             }
         }
         requireConsistent(snapshot, list, added, removed);
+        requireNoneBorrowed(snapshot, created);
         warehouse.requireDataFiles(added.stream().map(FileEntry::path).toList());
         return new Delta(snapshot, parentList, list, created, dropped, added, removed, exact);
+    }
+
+    /** Nobody can read a manifest whose partition spec has been removed. */
+    void requireSpecsIn(Definition table) {
+        for (Created own : created) {
+            if (table.metadata().spec(own.manifest.partitionSpecId()) == null) {
+                throw Refusal.conflict("The table has no partition spec %d, which %s uses"
+                        .formatted(own.manifest.partitionSpecId(), own.manifest.path()));
+            }
+        }
     }
 
     /** A file from outside may only be carried over from the parent, whatever status its entry claims. */
@@ -150,6 +163,17 @@ record Delta(
         if (paths(list).size() < list.size()) {
             throw Refusal.alreadyCommitted("Snapshot " + snapshot.id() + " lists a manifest twice", null);
         }
+    }
+
+    /** The catalog deletes its own files with the snapshots that it wrote them for, so only a parent may hand them on. */
+    private static void requireNoneBorrowed(SnapshotInfo snapshot, List<Created> created) {
+        Stream.concat(Stream.of(snapshot.manifestList()), created.stream().map(it -> it.manifest.path()))
+                .filter(Manifests::isCatalogs)
+                .findFirst()
+                .ifPresent(file -> {
+                    throw Refusal.conflict("Snapshot %d names %s, which the catalog wrote for another snapshot"
+                            .formatted(snapshot.id(), file));
+                });
     }
 
     private static Refusal loses(SnapshotInfo snapshot, FileEntry file) {

@@ -99,9 +99,9 @@ public final class Expiry implements Change {
             return List.of();
         }
         long maxAge =
-                table.longProperty(TableProperties.MAX_SNAPSHOT_AGE_MS, TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT);
-        long minCount = table.longProperty(
-                TableProperties.MIN_SNAPSHOTS_TO_KEEP, TableProperties.MIN_SNAPSHOTS_TO_KEEP_DEFAULT);
+                retention(table, TableProperties.MAX_SNAPSHOT_AGE_MS, TableProperties.MAX_SNAPSHOT_AGE_MS_DEFAULT);
+        long minCount =
+                retention(table, TableProperties.MIN_SNAPSHOTS_TO_KEEP, TableProperties.MIN_SNAPSHOTS_TO_KEEP_DEFAULT);
         long oldestAge = maxAge;
         Set<Long> kept = new HashSet<>();
         for (SnapshotRef ref : draft.refs().values()) {
@@ -133,6 +133,12 @@ public final class Expiry implements Change {
                 .toList();
     }
 
+    /** A value that is not a number keeps everything, since the default may be less than was meant. */
+    private static long retention(Definition table, String property, long unset) {
+        return table.longProperty(
+                property, table.metadata().properties().containsKey(property) ? Long.MAX_VALUE : unset);
+    }
+
     private static void collectGarbage(Draft draft, List<SnapshotInfo> expired) {
         Lineage table = draft.lineage();
         // A manifest that a snapshot retired is unused only if everything that stays descends from that snapshot.
@@ -151,7 +157,7 @@ public final class Expiry implements Change {
             // A registered table's files may also belong to the table that it was copied from.
             if (Manifests.isCatalogs(snapshot.manifestList())
                     && landed.source() != Snapshots.sourceOf(snapshot.manifestList())) {
-                Garbage.add(table.rows(), draft.nowMillis(), snapshot.manifestList());
+                Garbage.add(draft, snapshot.manifestList());
             }
             byte[] retired = table.rows()
                     .get(RowKind.RETIRED
@@ -159,9 +165,7 @@ public final class Expiry implements Change {
                             .fixed(snapshot.id())
                             .pack());
             if (retired != null && landed.serial() < oldestKept && draft.isOneRunSince(landed.serial())) {
-                new Unpacker(retired)
-                        .untilEnd(Unpacker::text)
-                        .forEach(file -> Garbage.add(table.rows(), draft.nowMillis(), file));
+                new Unpacker(retired).untilEnd(Unpacker::text).forEach(file -> Garbage.add(draft, file));
             }
         }
     }

@@ -75,15 +75,11 @@ final class RebaseRules {
         }
     }
 
-    static void requireFiles(Definition table, Delta delta) {
+    static void requireFiles(Delta delta) {
         boolean addsDeletes = !delta.added().stream().allMatch(FileEntry::isData);
         if (!delta.exact() || addsDeletes || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
             throw Refusal.lostRace(
                     "Cannot rebase: snapshot " + delta.snapshot().id() + " is no plain append or compaction");
-        }
-        if (delta.created().stream()
-                .anyMatch(created -> table.metadata().spec(created.manifest().partitionSpecId()) == null)) {
-            throw Refusal.conflict("Cannot rebase: a partition spec has been removed");
         }
     }
 

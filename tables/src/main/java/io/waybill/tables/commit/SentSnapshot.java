@@ -73,6 +73,7 @@ final class SentSnapshot {
             snapshots.admit(draft, null, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source()));
         } else {
             Delta read = inspect(draft.lineage(), parentInRequest);
+            read.requireSpecsIn(draft.definition());
             snapshots.admit(draft, parent, sent, read.list(), files(read));
             Expiry.retire(draft, sent, read.dropped());
         }
@@ -91,10 +92,11 @@ final class SentSnapshot {
             RebaseRules.requireSchema(draft.definition(), sent.schemaId());
         }
         Delta read = inspect(table, parentInRequest);
+        read.requireSpecsIn(draft.definition());
         SnapshotInfo parent = table.parent(parentId);
         List<Manifest> onto = manifests.of(parent);
         if (rebased) {
-            RebaseRules.requireFiles(draft.definition(), read);
+            RebaseRules.requireFiles(read);
             RebaseRules.requireNoNewDeletes(
                     draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);
         }

@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
@@ -174,6 +175,15 @@ public final class StandardCommit implements Change {
                 && sent.values().stream().allMatch(snapshot -> RebaseRules.isMovable(snapshot.sent()));
     }
 
+    /** REPLACE TABLE asserts nothing about the old history, but always sets the schema, the spec and the sort order. */
+    private boolean replacesTable() {
+        return Stream.of(
+                        MetadataUpdate.SetCurrentSchema.class,
+                        MetadataUpdate.SetDefaultPartitionSpec.class,
+                        MetadataUpdate.SetDefaultSortOrder.class)
+                .allMatch(kind -> updates.stream().anyMatch(kind::isInstance));
+    }
+
     /** Decides, in one attempt, where each of the request's snapshots goes. */
     private final class Placement {
         private final Draft draft;
@@ -193,17 +203,22 @@ public final class StandardCommit implements Change {
             SentSnapshot inRequest = parentInRequest(snapshot);
             String branch = branches.get(info.id());
             Long parentId = info.parentId();
-            if (branch != null && inRequest == null) {
-                parentId = parentOn(branch, info, formatVersion);
+            // The snapshots that a request stacks on one branch go wherever the first of them goes.
+            if (branch != null && (inRequest == null || !branch.equals(branches.get(parentId)))) {
+                parentId = parentOn(branch, info);
             }
             if (!Objects.equals(parentId, info.parentId()) || rebased.contains(parentId)) {
                 rebased.add(info.id());
             }
             boolean follows = rebased.contains(info.id()) || renumbered.containsKey(parentId);
+            // Entries that a version 1 manifest carries over have no sequence number, which later versions need.
+            if (formatVersion == 1
+                    ? info.sequenceNumber() != 0
+                    : info.sequenceNumber() == 0 && info.parentId() != null) {
+                throw Refusal.lostRace(
+                        "Snapshot %d was not written for format version %d".formatted(info.id(), formatVersion));
+            }
             if (!follows && !snapshot.hasStaleNumbers(draft, formatVersion)) {
-                if (formatVersion == 1 && info.sequenceNumber() != 0) {
-                    throw Refusal.conflict("Format version 1 has no sequence numbers");
-                }
                 snapshot.addUnchanged(draft, inRequest);
             } else if (follows || (parentId == null && info.keyId() == null) || mayRebase(draft)) {
                 renumbered.put(
@@ -215,22 +230,19 @@ public final class StandardCommit implements Change {
         }
 
         /** The parent that a snapshot must have, so that the branch loses nothing that its writer did not mean to discard. */
-        private @Nullable Long parentOn(String branch, SnapshotInfo snapshot, int formatVersion) {
+        private @Nullable Long parentOn(String branch, SnapshotInfo snapshot) {
             Long head = draft.headOf(branch);
             if (head == null || head.equals(snapshot.parentId())) {
                 return snapshot.parentId();
             }
-            if (overtaken.contains(branch)) {
-                if (formatVersion >= 2 && snapshot.sequenceNumber() == 0) {
-                    throw Refusal.lostRace("Cannot rebase: the table's format version has changed");
-                }
+            if (overtaken.contains(branch) && !sent.containsKey(snapshot.parentId())) {
                 RebaseRules.requireLineage(draft.lineage(), snapshot.parentId(), head, snapshot.summary());
                 return head;
             }
-            // REPLACE TABLE starts a new history, and asserts nothing about the old one.
+            // A snapshot without a parent starts a new history. That must be meant, and not a first insert that lost.
             boolean asserted =
                     requirements.refs().stream().anyMatch(ref -> ref.refName().equals(branch));
-            if (snapshot.parentId() == null && !(asserted && snapshot.is(DataOperations.APPEND))) {
+            if (snapshot.parentId() == null && (asserted ? !snapshot.is(DataOperations.APPEND) : replacesTable())) {
                 return null;
             }
             throw Refusal.lostRace("Snapshot %d has parent %d, but branch %s is at %d"

@@ -1,5 +1,6 @@
 package io.waybill.tables.commit;
 
+import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
@@ -39,16 +40,26 @@ public final class StreamMarks {
         positions(snapshot.summary()).forEach((stream, position) -> {
             Mark last = last(table, stream);
             // Once its snapshot has expired, the sink cannot find the mark and would commit the same batch again.
-            if (last != null && last.position.equals(position) && !table.retains(last.snapshotId)) {
-                Lineage.Landed landed = table.landed(last.snapshotId);
+            if (last != null && covers(last.position, position) && !table.retains(last.snapshotId)) {
+                Lineage.Landed landed = last.position.equals(position) ? table.landed(last.snapshotId) : null;
                 throw Refusal.alreadyCommitted(
-                        "Stream %s already committed %s, in snapshot %d".formatted(stream, position, last.snapshotId),
+                        "Stream %s already committed %s, in snapshot %d"
+                                .formatted(stream, last.position, last.snapshotId),
                         landed == null ? null : landed.receipt());
             }
             Packer mark =
                     new Packer().number(draft.lastSerial()).fixed(snapshot.id()).number(draft.nowMillis());
             table.rows().put(key(table, stream), mark.text(position).pack());
         });
+    }
+
+    /** Whether a stream that has come to one position has passed another: the same, or a lower number of the same run. */
+    private static boolean covers(String reached, String position) {
+        int number = reached.lastIndexOf(' ') + 1;
+        Long last = Longs.tryParse(reached.substring(number));
+        Long sent =
+                position.startsWith(reached.substring(0, number)) ? Longs.tryParse(position.substring(number)) : null;
+        return reached.equals(position) || (last != null && sent != null && sent < last);
     }
 
     private static @Nullable Mark last(Lineage table, String stream) {

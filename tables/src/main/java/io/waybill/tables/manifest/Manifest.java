@@ -75,8 +75,10 @@ public record Manifest(
     public boolean hasCounts() {
         return addedFilesCount != null
                 && existingFilesCount != null
+                && deletedFilesCount != null
                 && addedRowsCount != null
-                && existingRowsCount != null;
+                && existingRowsCount != null
+                && deletedRowsCount != null;
     }
 
     public long liveFiles() {

@@ -28,6 +28,9 @@ public final class Draft {
     /** Iceberg's readers reject logs that step back by more than a minute, so no writer's clock is trusted further. */
     private static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
 
+    /** Far enough from overflow that no later commit gets there by counting. */
+    private static final long MAX_COUNTER = 1L << 62;
+
     private final long tableId;
     private final Head base;
     private final long version;
@@ -151,15 +154,16 @@ public final class Draft {
         lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source);
         raiseCounters(
                 snapshot.sequenceNumber(),
-                requireNonNullElse(snapshot.firstRowId(), 0L) + requireNonNullElse(snapshot.addedRows(), 0L));
+                counter(requireNonNullElse(snapshot.firstRowId(), 0L))
+                        + counter(requireNonNullElse(snapshot.addedRows(), 0L)));
         added.put(snapshot.id(), snapshot);
         lastAdded = snapshot;
     }
 
     /** Neither counter ever falls. */
     public void raiseCounters(long sequenceNumber, long rowId) {
-        lastSequenceNumber = Math.max(lastSequenceNumber, sequenceNumber);
-        nextRowId = Math.max(nextRowId, rowId);
+        lastSequenceNumber = Math.max(lastSequenceNumber, counter(sequenceNumber));
+        nextRowId = Math.max(nextRowId, counter(rowId));
     }
 
     public void setRef(String name, SnapshotRef ref) {
@@ -272,9 +276,16 @@ public final class Draft {
                     .limit(excess)
                     .map(entry -> entry.field("metadata-file"))
                     .filter(file -> MetadataFiles.isCatalogs(file, tableId))
-                    .forEach(file -> Garbage.add(rows, nowMillis, file));
+                    .forEach(file -> Garbage.add(this, file));
         }
         lists.remove(ListKind.METADATA_LOG, log.oldest((int) excess));
+    }
+
+    private static long counter(long value) {
+        if (value < 0 || value > MAX_COUNTER) {
+            throw Refusal.badRequest("Sequence numbers, row ids and row counts must lie between 0 and 2^62");
+        }
+        return value;
     }
 
     private byte[] refKey(String name) {

@@ -1,28 +1,32 @@
 package io.waybill.tables.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import java.time.Duration;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 
-/** Files that the catalog wrote and that no version names any more. They wait, since a reader may still hold an older one. */
-public final class Garbage {
+/** A file that the catalog wrote and that no version names any more. It waits, since a reader may still hold an older one. */
+public record Garbage(long dueMillis, String tableUuid, String location) {
     public static final Duration GRACE = Duration.ofHours(1);
 
-    private Garbage() {}
-
-    public static void add(Overlay rows, long nowMillis, String location) {
-        rows.put(due(nowMillis + GRACE.toMillis()).text(location).pack(), location.getBytes(UTF_8));
+    public static void add(Draft draft, String location) {
+        String uuid = draft.definition().metadata().uuid();
+        Garbage file = new Garbage(draft.nowMillis() + GRACE.toMillis(), uuid, location);
+        draft.lineage().rows().put(file.key(), new Packer().text(uuid).pack());
     }
 
-    /** Visits the keys and locations of the files whose time has come, for as long as the visitor returns true. */
-    public static void scanDue(Rows rows, long nowMillis, BiPredicate<byte[], String> visitor) {
-        rows.scan(
-                due(0).pack(),
-                due(nowMillis).pack(),
-                (key, location) -> visitor.test(key, new String(location, UTF_8)));
+    /** Visits the files whose time has come, for as long as the visitor returns true. */
+    public static void scanDue(Rows rows, long nowMillis, Predicate<Garbage> visitor) {
+        rows.scan(due(0).pack(), due(nowMillis).pack(), (key, row) -> {
+            Unpacker in = new Unpacker(key);
+            var _ = in.tag();
+            return visitor.test(new Garbage(in.fixed(), new Unpacker(row).text(), in.text()));
+        });
+    }
+
+    public byte[] key() {
+        return due(dueMillis).text(location).pack();
     }
 
     private static Packer due(long atMillis) {

@@ -1,0 +1,37 @@
+package io.waybill.catalog.names;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Finds tables by UUID, whatever has become of their names. Registering a table's file again gives a UUID several. */
+public final class Uuids {
+    private Uuids() {}
+
+    public static byte[] key(String uuid, long tableId) {
+        return prefix(uuid).raw(row(tableId)).pack();
+    }
+
+    public static byte[] row(long tableId) {
+        return new Packer().number(tableId).pack();
+    }
+
+    /** Dropped tables count until they are erased. */
+    public static List<Long> tables(Rows rows, String uuid) {
+        List<Long> ids = new ArrayList<>();
+        rows.scan(prefix(uuid).pack(), prefix(uuid).packEnd(), (_, row) -> ids.add(new Unpacker(row).number()));
+        return ids;
+    }
+
+    /** Whether several tables may name the same files, so that none of them may delete any. */
+    public static boolean isShared(Rows rows, String uuid) {
+        return tables(rows, uuid).size() > 1;
+    }
+
+    private static Packer prefix(String uuid) {
+        return new Packer().tag('u').text(uuid.toLowerCase(Locale.ROOT));
+    }
+}
