@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.ledger.UnavailableException;
@@ -10,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 /** Stands between JRaft and its ballots, to apply the disk guard and to make elections short. */
 final class Elections {
     private static final int REPLY_TIMEOUT_MILLIS = 5000;
+    private static final long OPEN_BALLOT_MILLIS = 1500;
+    private static final long REFUSED_BALLOT_MILLIS = 50;
 
     private final Member self;
     private final Engine engine;
@@ -38,18 +41,28 @@ final class Elections {
     }
 
     /** Asks a voter for its vote, or first whether it would give it. */
-    CompletableFuture<byte[]> canvass(Member voter, RequestVoteRequest ballot) {
+    CompletableFuture<RequestVoteResponse> canvass(Member voter, RequestVoteRequest ballot) {
         // A node with much to apply would be slow to serve, so it gives the others the first chance.
         boolean yields = ballot.getPreVote() && backlog.isLong() && leadership.leaderInTouch() != null;
         if (yields || !guard.mayElect(lastEntry(ballot))) {
             return CompletableFuture.failedFuture(new UnavailableException("This node may not stand yet"));
         }
-        if (!ballot.getPreVote()) {
-            engine.paceBallot(ballot.getTerm() - Math.max(leadership.term(), ballot.getLastLogTerm()) - 1);
+        if (ballot.getPreVote()) {
+            engine.closeBallotAfter(OPEN_BALLOT_MILLIS);
         }
         awaited.add(voter.id());
         return network.call(voter, Topic.VOTE, ballot.toByteArray(), REPLY_TIMEOUT_MILLIS)
-                .whenComplete((_, _) -> awaited.remove(voter.id()));
+                .whenComplete((_, _) -> awaited.remove(voter.id()))
+                .thenApply(reply -> count(ballot, RaftCalls.parse(reply, RequestVoteResponse.parser())));
+    }
+
+    /** A vote takes three syncs, so only a refusal cuts a ballot short. Each further split waits twice as long. */
+    private RequestVoteResponse count(RequestVoteRequest ballot, RequestVoteResponse answer) {
+        if (!ballot.getPreVote() && !answer.getGranted() && ballot.getTerm() == engine.term()) {
+            long splits = ballot.getTerm() - Math.max(leadership.term(), ballot.getLastLogTerm()) - 1;
+            engine.closeBallotAfter(REFUSED_BALLOT_MILLIS << Math.clamp(splits, 0, 4));
+        }
+        return answer;
     }
 
     /** When two nodes sound each other out at once, only one agrees, or both would stand and split the vote. */

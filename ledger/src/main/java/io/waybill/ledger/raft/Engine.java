@@ -43,7 +43,6 @@ final class Engine implements AutoCloseable {
             Thread.ofPlatform().daemon().name("raft-worker-", 0).factory());
 
     private static final int SILENCE_CHECK_MILLIS = 25;
-    private static final int FIRST_BALLOT_MILLIS = 150;
 
     private static final Internal<NodeImpl, LogManager> LOG_MANAGER = internal("logManager", LogManager.class);
     private static final Internal<NodeImpl, BallotBox> BALLOT_BOX = internal("ballotBox", BallotBox.class);
@@ -196,9 +195,9 @@ final class Engine implements AutoCloseable {
         LEADER_HEARD_AT.set(node, Utils.monotonicMs() - config.electionTimeout.toMillis());
     }
 
-    /** A split vote is retried soon, and each further failure waits twice as long, in case disks are slow. */
-    void paceBallot(long failedBallots) {
-        VOTE_TIMER.get(node).reset(FIRST_BALLOT_MILLIS << Math.clamp(failedBallots, 0, 4));
+    /** Sets how long this node's ballots stay open, and restarts the wait for one that is open now. */
+    void closeBallotAfter(long millis) {
+        VOTE_TIMER.get(node).reset(Math.toIntExact(millis));
     }
 
     @Override

@@ -16,7 +16,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
 import com.alipay.sofa.jraft.rpc.RpcServer;
@@ -26,7 +25,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,34 +73,29 @@ final class RaftCalls implements RpcClient {
     @Override
     public void invokeAsync(
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
-        Member peer = Peers.member(endpoint);
         Options node = requireNonNull(options);
-        Function<Topic, CompletableFuture<byte[]>> send = topic -> {
-            byte[] body = ((Message) request).toByteArray();
-            return node.network.call(peer, topic, body, timeoutMillis + body.length / SLOWEST_BYTES_PER_MILLI);
-        };
-        switch (request) {
+        Call call = new Call(node.network, Peers.member(endpoint), (Message) request, timeoutMillis);
+        CompletableFuture<?> response = switch (request) {
             case AppendEntriesRequest append ->
-                deliver(
-                        send.apply(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND),
-                        AppendEntriesResponse.parser(),
-                        callback);
-            case RequestVoteRequest ballot ->
-                deliver(node.elections.canvass(peer, ballot), RequestVoteResponse.parser(), callback);
-            case TimeoutNowRequest _ -> deliver(send.apply(Topic.TAKE_OVER), TimeoutNowResponse.parser(), callback);
-            case InstallSnapshotRequest _ ->
-                deliver(send.apply(Topic.INSTALL), InstallSnapshotResponse.parser(), callback);
-            case GetFileRequest _ -> deliver(send.apply(Topic.FILE), GetFileResponse.parser(), callback);
-            default -> callback.complete(null, new UnsupportedOperationException());
+                call.send(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser());
+            case RequestVoteRequest ballot -> node.elections.canvass(call.peer, ballot);
+            case TimeoutNowRequest _ -> call.send(Topic.TAKE_OVER, TimeoutNowResponse.parser());
+            case InstallSnapshotRequest _ -> call.send(Topic.INSTALL, InstallSnapshotResponse.parser());
+            case GetFileRequest _ -> call.send(Topic.FILE, GetFileResponse.parser());
+            default -> CompletableFuture.failedFuture(new UnsupportedOperationException());
+        };
+        var _ = response.whenCompleteAsync(callback::complete, callback.executor());
+    }
+
+    private record Call(Network network, Member peer, Message request, long timeoutMillis) {
+        <T> CompletableFuture<T> send(Topic topic, Parser<T> parser) {
+            byte[] body = request.toByteArray();
+            return network.call(peer, topic, body, timeoutMillis + body.length / SLOWEST_BYTES_PER_MILLI)
+                    .thenApply(reply -> parse(reply, parser));
         }
     }
 
-    private static void deliver(CompletableFuture<byte[]> reply, Parser<?> parser, InvokeCallback callback) {
-        var _ = reply.thenApply(bytes -> parse(bytes, parser))
-                .whenCompleteAsync(callback::complete, callback.executor());
-    }
-
-    private static Object parse(byte[] bytes, Parser<?> parser) {
+    static <T> T parse(byte[] bytes, Parser<T> parser) {
         try {
             return parser.parseFrom(bytes);
         } catch (InvalidProtocolBufferException e) {
