@@ -133,7 +133,7 @@ public final class Membership {
         }
     }
 
-    private static boolean happensWithin(Duration limit, BooleanSupplier done) {
+    static boolean happensWithin(Duration limit, BooleanSupplier done) {
         long start = System.nanoTime();
         while (!done.getAsBoolean()) {
             if (System.nanoTime() - start > limit.toNanos()) {

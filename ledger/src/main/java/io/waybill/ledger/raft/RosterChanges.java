@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.PeerId;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class RosterChanges {
     static final int LEAD = 4;
 
     private static final Logger LOG = LoggerFactory.getLogger(RosterChanges.class);
+    private static final Duration SETTLING = Duration.ofSeconds(3);
 
     private final Engine engine;
     private final NodeImpl node;
@@ -95,17 +97,20 @@ final class RosterChanges {
 
     private void lead(Member member, Roster roster) {
         checkArgument(roster.voters().contains(member), "%s is not a voter", member.id());
-        checkArgument(countReady(List.of(member)) == 1, "%s is down or catching up", member.id());
+        checkArgument(areSoonReady(List.of(member), 1), "%s is down or catching up", member.id());
         require(node.transferLeadershipTo(Peers.peer(member)));
     }
 
     private void requireMajority(List<Member> voters) {
-        long ready = countReady(voters);
-        checkArgument(
-                ready >= Roster.ofVoters(voters).majority(),
-                "That would leave %s voters, of which only %s are up and caught up",
-                voters.size(),
-                ready);
+        if (!areSoonReady(voters, Roster.ofVoters(voters).majority())) {
+            throw new IllegalArgumentException("That would leave %d voters, of which only %d are up and caught up"
+                    .formatted(voters.size(), countReady(voters)));
+        }
+    }
+
+    /** For a moment after an election, every node is catching up. */
+    private boolean areSoonReady(List<Member> members, int least) {
+        return Membership.happensWithin(SETTLING, () -> countReady(members) >= least);
     }
 
     private long countReady(List<Member> members) {

@@ -1,0 +1,38 @@
+# Nodes that forget
+
+In throw-away tests, both Raft libraries lost 1,000 acknowledged writes the same way. A and B commit while C is cut off. B
+returns with an old disk while A is away, and B and C elect a leader. From inside, that looks exactly like B returning
+intact, in which case they must go on. Something off the node has to tell them apart.
+
+| Option | Outcome |
+| --- | --- |
+| An operator confirms each restart | Two intact nodes would not resume by themselves |
+| A restarted node waits for all voters | The same |
+| A mark in the blob store before each acknowledgement | Exact, but adds a blob write to every commit |
+| One mark for the cluster, written in the background | Misses an hour-old B whenever C lags by less than the interval |
+| A mark for each node, in the background | Chosen. Blind only to a copy younger than the last mark |
+| The inode and birth time of a file | Added. Catches any file-level copy, however young, with no mark |
+
+A node in doubt is not simply barred from voting, or two emptied nodes could never recover from the third. It learns a
+floor, the longest log among voters that overlap every majority, and votes only for logs that reach it. It also spends
+its vote in the highest term that it saw, since it may have cast one there, and so that it cannot follow a deposed leader.
+
+The seal is written only once the node has caught up, so a crash halfway leaves it in doubt.
+
+`DiskGuardTest` runs the deciding case with an empty disk, a copy and a rollback in place, and shows that the commit is
+lost with the guard off. `RandomFaultsTest` has passed 200 faults on three voters and 50 on five.
+
+## What we missed at first
+
+- An emptied node that had joined later knew no voters, and JRaft refuses candidates that it has not heard of. A test
+  of replacement found it. The guard now tells it who votes.
+- A cluster that grew from one node would have split if that node was emptied: "all founders are empty" was true, so it
+  would begin a new cluster. Storage now leads from the founders to the present voters.
+- JRaft elects a sole voter with no message sent, so filtering messages did not hold it back. It now gets no first
+  members, and may not stand, until the guard has spoken.
+- A slow first read of the mark counted as "storage is down", which lets sealed disks vouch for each other. That now
+  takes 5 s.
+- A copy of a running node can lack files, and one did within 100 random faults. Such a copy is set aside, and the node
+  starts empty.
+
+The guard assumes that a restart outlasts any election or append that was under way when the node died.

@@ -1,0 +1,34 @@
+# Failover in about half a second
+
+The target is no gap over 1 s, with no needless election on a busy machine. JRaft looks for a silent leader once in each
+timeout, so it notices after one to two timeouts, plus up to a second of random delay. With a 300 ms timeout it had
+measured 354 to 2,087 ms, and stalls of 225 ms made 300 tight.
+
+We separated the two: the timeout is 450 ms, and the check runs every 25 to 100 ms. No run at full load held an election
+without a fault, even at a load average of 194 on 32 cores. The current figures are in
+[docs/replication.md](../docs/replication.md).
+
+| Step | Why | Effect |
+| --- | --- | --- |
+| Give up on a leader whose connection closes | A killed process says so | The election is over 80 ms later. We hoped for a 100 ms gap, but the kernel took 200 ms to tear the JVM down before it closed the sockets |
+| Of two crossing pre-votes, only one is granted | Frequent checks make both followers stand at once. One split vote cost 804 ms | Splits are rarer, not gone |
+| A leader that hears no majority resigns aloud | Otherwise followers who still hear it wait a second timeout | By reasoning; not timed |
+| Resend on the new term's first entry, not on a timeout | A frozen leader returns no error | Frozen and cut off cost the same |
+| A node with much to apply lets others stand first | It would win and then not serve | By reasoning; not timed |
+
+## A wrong guess: short ballots
+
+To recover from split votes quickly, we closed a ballot after 150 ms. Then one failover took three elections and
+1,044 ms. Thirty-four more would not repeat it. A vote takes three syncs in a row, so we suspected the shared disk, and
+added 80 ms to each:
+
+| Ballot | Gaps in five partitions, ms |
+| --- | --- |
+| Closed after 150 ms | 740, 776, 777, 998, 1,035 |
+| Open for 1.5 s, but closed 50 ms after a refusal | 723, 726, 760, 761, 762 |
+
+## Bugs that tests found
+
+- A leader that had just been removed waited 30 s, on stopping, to hand over to a cluster that no longer spoke to it.
+- A removal right after an election was refused as costing the majority, because for a moment every node is catching up.
+  The leader now gives them 3 s.

@@ -1,0 +1,24 @@
+# A time that one wrong clock cannot move
+
+Keys expire by time, and expiry cannot be undone. A clock two days ahead would erase every record, and one two days
+behind would refuse every fresh key. Yet after a real downtime of two days, time must jump.
+
+| Option | Fails when |
+| --- | --- |
+| The leader's clock, never stepping back | It jumps ahead |
+| The same, with a limit on each step | The cluster was down for long |
+| The median of the voters' clocks | One of three is down: two clocks have no median |
+| The lower of two | That one is behind: time stops, and fresh keys look like the future |
+| The monotonic clock, clamped between what a majority has passed and what a majority has not reached | Chosen |
+
+The monotonic clock is the third witness when only two voters are up. With three, both bounds are the median.
+
+- Every node keeps this clock, not only the leader, so failover does not wait for it. Nodes also take up each other's
+  value, which covers a restarted node whose only peer has a wrong wall clock.
+- A jump needs two surveys in a row. One survey could catch two clocks that were wrong one after the other.
+- When ahead, it runs 10% slow instead of stopping, for the same reason that the lower of two fails.
+- `now()` is the time of the last applied entry, never the estimate. Otherwise a node could call a key expired that the
+  log then accepts. So a leader opens its term with an empty entry, and confirms no read before it.
+
+One case is undecidable. After a full restart with two voters whose clocks differ by two days, either one is ahead or the
+other is behind. We take the earlier time, because lagging refuses keys for a while and leaping erases them for good.

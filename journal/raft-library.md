@@ -1,0 +1,60 @@
+# JRaft, on our own connections
+
+## The library
+
+Throw-away programs compared SOFAJRaft 1.4.1 with Ratis 3.3.0, on three JVMs with fsync.
+
+| | JRaft | Ratis |
+| --- | --- | --- |
+| p99 at 4,000/s | 1.5-18 ms | 11-1,271 ms |
+| Commands/s, one an entry | 92,000-99,000 | 3,000-8,000 |
+| Stale read from a paused, deposed leader | 0 of 10 | 10 of 10 |
+| Gap after freezing the leader | 354-2,087 ms | 589-1,563 ms |
+
+We chose JRaft, knowing that it is thinly maintained, and read its source before relying on it. Writing our own Raft
+would have given up years of others' bug reports.
+
+## The transport
+
+JRaft's own transport, Bolt, connects and pings while JRaft holds its node lock, so a frozen peer can stall an election for
+a second. That would explain the 2,087 ms above. We also needed PEM files for TLS, a cluster id on each message, a way
+to cut single directions in tests, and messages of our own. So we never ran Bolt: JRaft's RPC interface is served by
+Netty, with a separate connection for heartbeats, and every peer counts as connected.
+
+## Commands decided once
+
+The first plan was to resend a command to each new leader and let its key catch the duplicate. That is wrong for a
+command whose first copy was *stale*: nothing is recorded, the caller is told so, and the second copy can then succeed.
+
+| Option | Outcome |
+| --- | --- |
+| Resend blindly | Wrong, as above |
+| A replicated table of sessions | Must be checkpointed and expired |
+| Address each batch to a term | Chosen. The leader drops repeats within its term, from memory. The sender moves to a new term only after applying an entry of it, when the old copy has been seen or is dead |
+
+Only a node that installs a checkpoint meanwhile cannot tell, and reports an unknown outcome.
+
+## Followers learn of commits late
+
+JRaft tells a follower the commit index with its next message, up to 45 ms later. The leader now tells the proposing
+node at once, with the entry's term, and a follower whose log has that entry applies up to it. An idle commit through a
+follower takes 2 to 3 ms. A read's reply is used the same way.
+
+## What else needed changing
+
+| Found by | Problem | Now |
+| --- | --- | --- |
+| Reading | Promoting a learner in one step stops replication to it | Two steps |
+| Reading | A node that starts as a learner never stands for election once promoted | We start its timer |
+| Reading | A leader that is removing itself counts itself when confirming a read | Such reads are refused |
+| Reading | Resetting the log leaves an entry of term 0, fatal if the node restarts then | We truncate instead |
+| Reading | Any error discards a half-copied checkpoint | It resumes |
+| A test's log | Known files are linked into a folder that does not exist, so all were copied again | We create it |
+| Wiping a node | Checkpoints copied at 7 MB/s. We had raised the piece size to 2 MB, and JRaft grows its buffer 1 KB at a time | A buffer of the right size. A checkpoint of some 400 MB took 6 s, at a load average of 140 |
+| Thread times | Four timers woke every millisecond, 6% of a core when idle | Every 10 ms |
+| A profiler | It takes SIGUSR2, so Flight Recorder's samples became dump files | The JVM gets it back |
+
+Its CRC-64 on entries is off, against our first plan: it runs under the lock that heartbeats need. Messages carry a
+CRC-32C, and RocksDB checks the disk. A 120 MB command passed with no election.
+
+Eight private fields are read by reflection, through `Internal`. Check them, and this table, on any upgrade.
