@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.reflect.Reflection;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.memory.MemoryLedger;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -12,7 +16,11 @@ import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits of unusual shapes, each of which could lose rows or leave a table that cannot be read. */
 class OddCommitsTest {
@@ -178,6 +186,59 @@ class OddCommitsTest {
 
         assertThat(send(commit)).isEqualTo(409);
         assertThat(catalog.table("t", "reader").newScan().planFiles()).hasSize(2);
+    }
+
+    @Test
+    void aNodeThatNeverSawATableStillKnowsWhatLandedInIt() {
+        JsonNode commit = build(catalog.create("t", Map.of()), this::append);
+        assertThat(send(commit)).isEqualTo(200);
+        catalog.send(Operation.DROP_TABLE, "t", "");
+
+        Reply again = catalog.newNode(lagging(catalog.ledger))
+                .handle(catalog.request(Operation.COMMIT_TABLE, "t", commit.toString()));
+
+        assertThat(again.status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCompactionIsRebasedAfterItsPartitionColumnWasWidenedOrDropped(boolean dropped) {
+        Table table = catalog.create("t", Map.of(REBASE, "true"));
+        DataFile small = catalog.newFile(3);
+        table.newAppend().appendFile(small).appendFile(catalog.newFile(4)).commit();
+        JsonNode compaction = build(
+                table,
+                it -> it.newRewrite()
+                        .deleteFile(small)
+                        .addFile(catalog.newFile(3))
+                        .commit());
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        if (dropped) {
+            table.updateSpec().removeField("part").commit();
+            table.updateSchema().deleteColumn("part").commit();
+        } else {
+            table.updateSchema().updateColumn("part", Types.LongType.get()).commit();
+        }
+
+        assertThat(send(compaction)).isEqualTo(200);
+        table.refresh();
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "2");
+        assertThat(table.newScan()
+                        .filter(dropped ? Expressions.alwaysTrue() : Expressions.equal("part", 4L))
+                        .planFiles())
+                .hasSize(dropped ? 2 : 1);
+    }
+
+    /** Has no rows until it is made to catch up. */
+    private static Ledger lagging(Ledger real) {
+        Ledger empty = new MemoryLedger(real::now);
+        AtomicBoolean caughtUp = new AtomicBoolean();
+        return Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
+            if (method.getName().matches("sync|propose")) {
+                caughtUp.set(true);
+            }
+            return method.invoke(caughtUp.get() ? real : empty, arguments);
+        });
     }
 
     private void append(Transaction transaction) {

@@ -73,8 +73,12 @@ final class TestCatalog {
 
     /** A node with nothing in its caches. */
     Catalog newNode() {
+        return newNode(ledger);
+    }
+
+    Catalog newNode(Ledger view) {
         Settings settings = new Settings(List.of(warehouse), true, 64 << 20, 1000);
-        return new Catalog(ledger, io, settings, Platform.system(), request -> owner().handle(request));
+        return new Catalog(view, io, settings, Platform.system(), request -> owner().handle(request));
     }
 
     private Catalog owner() {

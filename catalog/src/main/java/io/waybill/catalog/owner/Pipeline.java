@@ -15,6 +15,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Change;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
@@ -73,6 +74,10 @@ public final class Pipeline {
             List<Target> targets = commit.changes().stream()
                     .map(change -> new Target(change, transaction, lanes, platform.random()))
                     .toList();
+            if (targets.stream().anyMatch(Target::nameIsFree)) {
+                // No condition shows that a table has come and gone under the name, and an earlier copy may be in it.
+                Parallel.await(ledger.sync());
+            }
             boolean doomed = commit.caller().denial() != null
                     || warehouse.parallel().map(targets, this::prepare).contains(false);
             try (Turns.Pass pass = turns.pass(names, writer, doomed)) {

@@ -55,6 +55,10 @@ final class Target {
         return lane;
     }
 
+    boolean nameIsFree() {
+        return nameRow == null;
+    }
+
     boolean creates() {
         return change.naming() != TableChange.Naming.KEEP && change.naming() != TableChange.Naming.RELEASE;
     }
