@@ -19,7 +19,9 @@ final class DiskFaults {
     enum Loss {
         EMPTY,
         STOPPED_COPY,
-        LIVE_COPY
+        LIVE_COPY,
+        /** The old bytes in the same files, as after a volume snapshot is restored. Nothing on it shows that it is old. */
+        ROLLBACK
     }
 
     private DiskFaults() {}
@@ -73,48 +75,65 @@ final class DiskFaults {
     static void corrupt(Stage stage) {
         LocalService node = stage.victim();
         node.kill();
-        try (Stream<Path> files = Files.walk(node.data())) {
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                if (stage.random.nextInt(3) == 0) {
-                    flipByte(file, stage.random.nextDouble());
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        filesOf(node).stream()
+                .filter(file -> Files.isRegularFile(file) && stage.random.nextInt(3) == 0)
+                .forEach(file -> flipByte(file, stage.random.nextDouble()));
         node.start();
         Await.until(Duration.ofSeconds(20), () -> !node.isRunning() || node.isReady());
         stage.linger();
         comeBack(node, Loss.EMPTY);
     }
 
-    private static void flipByte(Path path, double where) throws IOException {
+    private static void flipByte(Path path, double where) {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
             long position = (long) (where * file.length());
             file.seek(position);
             int old = file.read();
             file.seek(position);
             file.write(~old);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
     private static void copyDisk(Stage stage, LocalService node, Loss loss) {
-        if (loss == Loss.STOPPED_COPY) {
+        if (loss == Loss.STOPPED_COPY || loss == Loss.ROLLBACK) {
             node.stop();
         }
         if (loss != Loss.EMPTY) {
-            run("cp", "-R", node.data(), node.data() + ".old");
+            run("cp", "-R", node.data(), copyOf(node));
         }
         node.start();
         stage.awaitRecovery();
     }
 
     private static void comeBack(LocalService node, Loss loss) {
-        node.wipe();
+        if (loss == Loss.ROLLBACK) {
+            node.kill();
+            filesOf(node).stream()
+                    .filter(file ->
+                            !Files.exists(copyOf(node).resolve(node.data().relativize(file))))
+                    .forEach(file -> run("rm", "-rf", file));
+        } else {
+            node.wipe();
+        }
         if (loss != Loss.EMPTY) {
-            run("mv", node.data() + ".old", node.data());
+            run("cp", "-R", copyOf(node) + "/.", node.data());
+            run("rm", "-rf", copyOf(node));
         }
         node.start();
+    }
+
+    private static Path copyOf(LocalService node) {
+        return Path.of(node.data() + ".old");
+    }
+
+    private static List<Path> filesOf(LocalService node) {
+        try (Stream<Path> files = Files.walk(node.data())) {
+            return files.sorted().toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** The exit status is ignored, since files vanish from under a live copy. */

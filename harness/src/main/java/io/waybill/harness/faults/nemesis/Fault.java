@@ -33,6 +33,7 @@ public enum Fault {
     WITNESS_WIPED,
     WITNESS_OLD_DISK,
     WITNESS_OLD_LIVE_DISK,
+    WITNESS_ROLLED_BACK,
     FULL_DISK,
     CORRUPT_FILES,
     MOVE_LEADER,
@@ -64,6 +65,7 @@ public enum Fault {
             case WITNESS_WIPED -> DiskFaults.forgetAsOnlyWitness(stage, Loss.EMPTY);
             case WITNESS_OLD_DISK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.STOPPED_COPY);
             case WITNESS_OLD_LIVE_DISK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.LIVE_COPY);
+            case WITNESS_ROLLED_BACK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.ROLLBACK);
             case FULL_DISK -> DiskFaults.fill(stage);
             case CORRUPT_FILES -> DiskFaults.corrupt(stage);
             case MOVE_LEADER -> MemberFaults.moveLeader(stage);
