@@ -20,7 +20,7 @@ its vote in the highest term that it saw, since it may have cast one there, and 
 The seal is written only once the node has caught up, so a crash halfway leaves it in doubt.
 
 `DiskGuardTest` runs the deciding case with an empty disk, a copy and a rollback in place, and shows that the commit is
-lost with the guard off. `RandomFaultsTest` has passed 200 faults on three voters and 50 on five.
+lost with the guard off. `RandomFaultsTest` has passed 300 faults on three voters and 50 on five.
 
 ## What we missed at first
 

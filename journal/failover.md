@@ -12,7 +12,7 @@ without a fault, even at a load average of 194 on 32 cores. The current figures 
 | --- | --- | --- |
 | Give up on a leader whose connection closes | A killed process says so | The election is over 80 ms later. We hoped for a 100 ms gap, but the kernel took 200 ms to tear the JVM down before it closed the sockets |
 | Of two crossing pre-votes, only one is granted | Frequent checks make both followers stand at once. One split vote cost 804 ms | Splits are rarer, not gone |
-| A leader that hears no majority resigns aloud | Otherwise followers who still hear it wait a second timeout | By reasoning; not timed |
+| A leader that hears no majority resigns aloud | Otherwise followers who still hear it wait a second timeout | The same gap as a full partition |
 | Resend on the new term's first entry, not on a timeout | A frozen leader returns no error | Frozen and cut off cost the same |
 | A node with much to apply lets others stand first | It would win and then not serve | By reasoning; not timed |
 

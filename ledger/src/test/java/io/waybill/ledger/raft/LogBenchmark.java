@@ -31,7 +31,7 @@ import org.HdrHistogram.Histogram;
  * Measures the log alone, on three processes, with all commands proposed by the two followers.
  *
  * <p>Arguments: an empty directory, the first of six ports, then steps {@code FAULT:RATE:SECONDS}. A rate of 0 is as fast
- * as possible. The fault is {@code none}, or {@code KILL}, {@code wipe}, {@code STOP} or {@code cut} for the leader, a second in. With {@code stale} the store refuses every command at once, which leaves the cost of the log alone.
+ * as possible. The fault is {@code none}, or {@code KILL}, {@code wipe}, {@code deaf}, {@code STOP} or {@code cut} for the leader, a second in. With {@code stale} the store refuses every command at once, which leaves the cost of the log alone.
  */
 final class LogBenchmark {
     private static final int TABLES = 30_000;
@@ -48,7 +48,7 @@ final class LogBenchmark {
         }
     }
 
-    private static volatile boolean cut;
+    private static volatile String unreachable = "none";
 
     public static void main(String[] args) throws Exception {
         if (args[2].matches("\\d")) {
@@ -77,15 +77,14 @@ final class LogBenchmark {
         Child leader = nodes.get(place);
         List<Child> followers =
                 nodes.stream().filter(node -> !node.equals(leader)).toList();
-        for (Child follower : followers) {
-            follower.send(step);
-        }
+        sendAll(followers, step);
         Thread.sleep(1000);
         String fault = step.substring(0, step.indexOf(':'));
         switch (fault) {
             case "KILL", "wipe" -> signal(leader, "KILL");
             case "STOP" -> signal(leader, "STOP");
-            case "cut" -> leader.send("cut");
+            case "cut" -> leader.send("block all");
+            case "deaf" -> sendAll(followers, "block " + place);
             default -> {}
         }
         for (Child follower : followers) {
@@ -94,10 +93,16 @@ final class LogBenchmark {
         switch (fault) {
             case "KILL", "wipe" -> nodes.set(place, restart(args, place, fault.equals("wipe")));
             case "STOP" -> signal(leader, "CONT");
-            case "cut" -> leader.send("cut");
+            case "cut", "deaf" -> sendAll(nodes, "block none");
             default -> {}
         }
         Thread.sleep(1000);
+    }
+
+    private static void sendAll(List<Child> nodes, String line) throws IOException {
+        for (Child node : nodes) {
+            node.send(line);
+        }
     }
 
     private static Child restart(String[] args, int place, boolean empty) throws IOException {
@@ -135,7 +140,7 @@ final class LogBenchmark {
         Path directory = Files.createDirectories(root.resolve("node" + place));
         RaftLedger ledger =
                 RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
-                        .mayReach(_ -> !cut));
+                        .mayReach(id -> !unreachable.equals("all") && !unreachable.equals(id)));
         TestCluster.await().until(() -> ledger.status().ready());
         ledger.sync().join();
         if (place == 0 && ledger.rows().get(head(0)) == null) {
@@ -145,22 +150,23 @@ final class LogBenchmark {
             ledger.propose(new Command(null, List.of(), tables)).join();
         }
         for (String line; (line = IO.readln()) != null; ) {
-            if (line.equals("cut")) {
-                cut = !cut;
+            if (line.startsWith("block ")) {
+                unreachable = line.substring("block ".length());
             } else if (line.equals("leader")) {
                 TestCluster.await().until(() -> ledger.status().ready());
                 IO.println(
                         ledger.sync().thenApply(_ -> ledger.status().leader()).join());
             } else {
                 String[] step = line.split(":", -1);
-                IO.println(drive(
-                        ledger, step[0].equals("stale"), Integer.parseInt(step[1]) / 2, Integer.parseInt(step[2])));
+                int rate = Integer.parseInt(step[1]) / 2;
+                int seconds = Integer.parseInt(step[2]);
+                Thread.ofPlatform().start(() -> IO.println(drive(ledger, step[0].equals("stale"), rate, seconds)));
             }
         }
     }
 
     /** At a given rate, commands are timed from when they were due. */
-    private static String drive(RaftLedger ledger, boolean stale, int rate, int seconds) throws InterruptedException {
+    private static String drive(RaftLedger ledger, boolean stale, int rate, int seconds) {
         Histogram commits = new ConcurrentHistogram(3);
         Histogram reads = new ConcurrentHistogram(3);
         Semaphore room = new Semaphore(MAX_IN_FLIGHT);
@@ -172,7 +178,7 @@ final class LogBenchmark {
         AtomicLong longestGap = new AtomicLong();
         AtomicLong failed = new AtomicLong();
         for (long n = 0; System.nanoTime() - start < SECONDS.toNanos(seconds); n++) {
-            room.acquire();
+            room.acquireUninterruptibly();
             long due = rate == 0 ? System.nanoTime() : start + n * SECONDS.toNanos(1) / rate;
             LockSupport.parkNanos(due - System.nanoTime());
             var _ = ledger.propose(stale ? stale(command(random)) : command(random))
@@ -188,7 +194,7 @@ final class LogBenchmark {
                 var _ = ledger.sync().thenRun(() -> reads.recordValue((System.nanoTime() - asked) / 1000));
             }
         }
-        room.acquire(MAX_IN_FLIGHT);
+        room.acquireUninterruptibly(MAX_IN_FLIGHT);
         return "%6d/s  commit %s  read %s  gap %4d ms  failed %d  elections %d  cores %.2f"
                 .formatted(
                         commits.getTotalCount() * SECONDS.toNanos(1) / (System.nanoTime() - start),
