@@ -18,6 +18,6 @@ public record Pace(int mostInFlight, boolean closed) {
 
     /** A group's part, by its share of the rate. A small group must not be starved by the rounding. */
     int slots(double share) {
-        return (int) Math.max(closed ? 2 : mostInFlight / 16.0, Math.round(share * mostInFlight));
+        return Math.max(closed ? 2 : mostInFlight / 16, (int) Math.round(share * mostInFlight));
     }
 }
