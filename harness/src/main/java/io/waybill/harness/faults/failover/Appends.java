@@ -48,9 +48,10 @@ final class Appends {
     }
 
     /** Fails unless every append was acknowledged, and is in its table once. */
-    void verify() {
-        if (!failures.isEmpty()) {
-            throw new Failure(failures.size() + " appends failed, the first with " + failures.peek());
+    void verify(long sent) {
+        if (acknowledged.size() != sent) {
+            throw new Failure("Only %d of %d appends were acknowledged. The first failure: %s"
+                    .formatted(acknowledged.size(), sent, failures.peek()));
         }
         acknowledged.forEachEntry((table, count) -> {
             long rows = require(Message.of("GET", TABLES + "/t" + table + "?snapshots=refs"))

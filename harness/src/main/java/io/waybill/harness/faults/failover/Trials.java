@@ -40,6 +40,7 @@ final class Trials {
     private final History history;
     private final Appends appends;
     private final int rate;
+    private long sent;
 
     Trials(LocalCluster cluster, Network network, History history, int rate) {
         this.cluster = cluster;
@@ -93,7 +94,7 @@ final class Trials {
     }
 
     void verify() {
-        appends.verify();
+        appends.verify(sent);
     }
 
     private void sendBurst(Runnable onceSent) {
@@ -116,6 +117,7 @@ final class Trials {
 
     private void send(ExecutorService clients, int table) {
         URI node = network.anyNode();
+        sent++;
 
         clients.execute(() -> appends.append(table, node));
     }

@@ -1,6 +1,7 @@
 package io.waybill.harness.faults.load;
 
 import static com.google.common.util.concurrent.Uninterruptibles.joinUninterruptibly;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
 
@@ -24,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -65,7 +66,7 @@ public final class Load {
     private final List<Catalog> ownClients;
     private final ExecutorService operations = Executors.newVirtualThreadPerTaskExecutor();
     private final Multiset<String> failures = ConcurrentHashMultiset.create();
-    private final Set<String> expiring = ConcurrentHashMap.newKeySet();
+
     private final Thread pacer;
     private volatile boolean stopping;
 
@@ -144,7 +145,7 @@ public final class Load {
             case 0, 1, 2, 3, 4, 5 -> library.append();
             case 6 -> library.overwrite();
             case 7 -> library.compact();
-            case 8 -> expireAlone(library);
+            case 8 -> expireInTime(library);
             case 9 -> new ResumingWriter((WaybillCatalog) own, site, table).appendTwice();
             case 10, 11 -> raw.commit(table, true);
             case 12, 13 -> raw.commit(table, false);
@@ -159,14 +160,17 @@ public final class Load {
         }
     }
 
-    /** Two expiries at once delete each other's manifests, and Iceberg then retries each missing one for seconds. */
-    private void expireAlone(LibraryWriter writer) {
-        if (expiring.add(writer.name())) {
-            try {
-                writer.expire();
-            } finally {
-                expiring.remove(writer.name());
-            }
+    /**
+     * Two expiries at once delete each other's manifests, and Iceberg's clean-up then retries each missing one for
+     * seconds. That can go on for hours, so it is interrupted.
+     */
+    private static void expireInTime(LibraryWriter writer) {
+        Thread expiry = Thread.currentThread();
+        var limit = CompletableFuture.runAsync(expiry::interrupt, CompletableFuture.delayedExecutor(20, SECONDS));
+        try {
+            writer.expire();
+        } finally {
+            limit.cancel(false);
         }
     }
 
