@@ -9,7 +9,7 @@ import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class Lane {
     private static final int MAX_UNDECIDED = 256;
 
-    /** Held while a step is built. Fair, so that commits are built in order of arrival. */
-    final ReentrantLock building = new ReentrantLock(true);
+    /** Steps are built here. */
+    final OneAtATime building;
 
     private final long tableId;
     private final Ledger ledger;
@@ -38,7 +38,8 @@ final class Lane {
             @Nullable Step after,
             long generation) {}
 
-    Lane(long tableId, Ledger ledger, Consumer<Lane> onResize) {
+    Lane(long tableId, Ledger ledger, Executor executor, Consumer<Lane> onResize) {
+        this.building = new OneAtATime(executor);
         this.tableId = tableId;
         this.ledger = ledger;
         this.onResize = onResize;

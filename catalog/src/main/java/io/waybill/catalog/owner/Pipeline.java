@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,12 +51,18 @@ public final class Pipeline {
     private final Platform platform;
     private final Lanes lanes;
 
+    private enum Outlook {
+        DOOMED,
+        STRICT,
+        MOVABLE
+    }
+
     public Pipeline(Ledger ledger, Warehouse warehouse, Turns turns, Platform platform, long cacheBytes) {
         this.ledger = ledger;
         this.warehouse = warehouse;
         this.turns = turns;
         this.platform = platform;
-        this.lanes = new Lanes(ledger, cacheBytes);
+        this.lanes = new Lanes(ledger, platform, cacheBytes);
     }
 
     /** A committed version that is at least as new as this node's rows. */
@@ -66,8 +73,7 @@ public final class Pipeline {
     public Decision commit(Commit commit) {
         List<TableIdentifier> names =
                 commit.changes().stream().map(TableChange::name).toList();
-        Writer writer = new Writer(
-                commit.caller().client(), commit.changes().getFirst().change().snapshotId());
+
         List<Step> attempts = new ArrayList<>();
         Decision decision = untilDecided(() -> {
             Transaction transaction = new Transaction(ledger.rows());
@@ -78,9 +84,14 @@ public final class Pipeline {
                 // No condition shows that a table has come and gone under the name, and an earlier copy may be in it.
                 Parallel.await(ledger.sync());
             }
-            boolean doomed = commit.caller().denial() != null
-                    || warehouse.parallel().map(targets, this::prepare).contains(false);
-            try (Turns.Pass pass = turns.pass(names, writer, doomed)) {
+            List<Outlook> outlooks = commit.caller().denial() != null
+                    ? List.of(Outlook.DOOMED)
+                    : warehouse.parallel().map(targets, this::prepare);
+            Writer writer = new Writer(
+                    commit.caller().client(),
+                    targets.getFirst().change().snapshotId(),
+                    outlooks.getFirst() == Outlook.MOVABLE);
+            try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Outlook.DOOMED))) {
                 Step step = newStep(transaction);
                 attempts.add(step);
                 Decision intended = locked(targets, tips -> build(commit, targets, tips, step, transaction, pass));
@@ -100,32 +111,13 @@ public final class Pipeline {
         if (table == null || table.head().file() != null) {
             return table;
         }
-        return untilDecided(() -> {
-            Supplier<@Nullable TableState> outcome;
-            lane.building.lock();
-            try {
-                TableState current = lane.committed();
-                if (current == null) {
-                    throw new UnavailableException("The table has just been erased");
-                }
-                if (current.head().file() != null) {
-                    return current;
-                }
-                // Loads that arrive together share one file, and a standard commit's file serves them too.
-                Lane.Link link = lane.nextWithFile(current.head().version());
-                outcome = link != null
-                        ? () -> link.step().awaitDecision() ? link.table() : null
-                        : enqueue(lane, (_, _) -> {});
-            } finally {
-                lane.building.unlock();
-            }
-            return outcome.get();
-        });
+        return untilDecided(() -> lane.building.run(() -> enqueueFile(lane)).get());
     }
 
     /** Tries once to make a change of the catalog's own, which needs neither a key nor a turn. */
     public @Nullable TableState maintain(long tableId, Change change) {
-        return enqueue(lanes.of(tableId), change).get();
+        Lane lane = lanes.of(tableId);
+        return lane.building.run(() -> enqueue(lane, change)).get();
     }
 
     /** A draft to look at, which will never be proposed. */
@@ -133,18 +125,20 @@ public final class Pipeline {
         return draft(lanes.of(tableId), lanes.of(tableId).tip(), 0);
     }
 
-    /** Returns whether the change looks as if it will land. */
-    private boolean prepare(Target target) {
+    private Outlook prepare(Target target) {
         Lane lane = target.lane();
         Draft preview = lane == null ? null : draft(lane, lane.tip(), 0);
         try {
-            if (preview != null && preview.isNew() == target.creates()) {
+            if (preview == null) {
+                return Outlook.DOOMED;
+            }
+            if (preview.isNew() == target.creates()) {
                 target.change().prepare(preview);
             }
-            return preview != null;
+            return target.change().isMovable(preview) ? Outlook.MOVABLE : Outlook.STRICT;
         } catch (Refusal _) {
             // It comes up again under the lock, where it can be recorded against the right version.
-            return false;
+            return Outlook.DOOMED;
         }
     }
 
@@ -216,22 +210,30 @@ public final class Pipeline {
                         "The commit is over 24 hours old and may have landed before. " + refusal.reason());
     }
 
+    /** Loads that arrive together share one file, and a standard commit's file serves them too. */
+    private Supplier<@Nullable TableState> enqueueFile(Lane lane) {
+        TableState current = lane.committed();
+        if (current == null) {
+            throw new UnavailableException("The table has just been erased");
+        }
+        if (current.head().file() != null) {
+            return () -> current;
+        }
+        Lane.Link link = lane.nextWithFile(current.head().version());
+        return link != null ? () -> link.step().awaitDecision() ? link.table() : null : enqueue(lane, (_, _) -> {});
+    }
+
     /** Builds and queues a change to one table, and returns the rest of the work, to be done without the lock. */
     private Supplier<@Nullable TableState> enqueue(Lane lane, Change change) {
-        lane.building.lock();
-        try {
-            Transaction transaction = new Transaction(ledger.rows());
-            Step step = newStep(transaction);
-            Lane.Tip tip = lane.tip();
-            Draft draft = draft(lane, tip, step.stamp());
-            change.applyTo(draft, step.uploads());
-            TableState table = draft.finish(change.needsFile(), step.uploads());
-            transaction.edit(tip.rows().edits().all());
-            step.join(lane, tip, table);
-            return () -> step.propose(ledger, null, null) instanceof Verdict.Applied ? table : null;
-        } finally {
-            lane.building.unlock();
-        }
+        Transaction transaction = new Transaction(ledger.rows());
+        Step step = newStep(transaction);
+        Lane.Tip tip = lane.tip();
+        Draft draft = draft(lane, tip, step.stamp());
+        change.applyTo(draft, step.uploads());
+        TableState table = draft.finish(change.needsFile(), step.uploads());
+        transaction.edit(tip.rows().edits().all());
+        step.join(lane, tip, table);
+        return () -> step.propose(ledger, null, null) instanceof Verdict.Applied ? table : null;
     }
 
     /** Locks lanes in the order of their ids, so that two transactions cannot wait for each other. */
@@ -241,15 +243,16 @@ public final class Pipeline {
                 .filter(Objects::nonNull)
                 .sorted(Comparator.comparingLong(Lane::tableId))
                 .toList();
-        lanes.forEach(lane -> lane.building.lock());
-        try {
+        return locked(lanes.iterator(), () -> {
             lanes.forEach(Lane::awaitRoom);
             Map<Lane, Lane.Tip> tips = new LinkedHashMap<>();
             lanes.forEach(lane -> tips.put(lane, lane.tip()));
             return work.apply(tips);
-        } finally {
-            lanes.forEach(lane -> lane.building.unlock());
-        }
+        });
+    }
+
+    private static <T> T locked(Iterator<Lane> lanes, Supplier<T> work) {
+        return lanes.hasNext() ? lanes.next().building.run(() -> locked(lanes, work)) : work.get();
     }
 
     /** Once the key is decided no other attempt can land, not even a delayed copy, so their files can go. */

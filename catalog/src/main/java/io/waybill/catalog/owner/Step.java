@@ -62,15 +62,16 @@ final class Step {
     Verdict propose(Ledger ledger, Command.@Nullable Claim claim, @Nullable Uploads sharedFiles) {
         Verdict verdict = new Verdict.Stale();
         try {
-            uploads.await();
+            Command command = transaction.command(claim);
+            List<CompletableFuture<?>> needs = new ArrayList<>(predecessorsProposed);
+            needs.add(uploads.written());
             if (sharedFiles != null) {
-                sharedFiles.await();
+                needs.add(sharedFiles.written());
             }
-            if (predecessorsProposed.stream().allMatch(CompletableFuture::join)) {
-                CompletableFuture<Verdict> decided = ledger.propose(transaction.command(claim));
-                proposed.complete(true);
-                verdict = Parallel.await(decided);
-            }
+            // Chained, so that a queue of steps reaches the log without each waiting for its own thread to be
+            // scheduled.
+            verdict = Parallel.await(CompletableFuture.allOf(needs.toArray(CompletableFuture[]::new))
+                    .thenCompose(_ -> submit(ledger, command)));
             return verdict;
         } finally {
             boolean landed = verdict instanceof Verdict.Applied;
@@ -79,6 +80,15 @@ final class Step {
             proposed.complete(false);
             applied.complete(landed);
         }
+    }
+
+    private CompletableFuture<Verdict> submit(Ledger ledger, Command command) {
+        if (!predecessorsProposed.stream().allMatch(CompletableFuture::join)) {
+            return CompletableFuture.completedFuture(new Verdict.Stale());
+        }
+        CompletableFuture<Verdict> verdict = ledger.propose(command);
+        proposed.complete(true);
+        return verdict;
     }
 
     /** Returns whether it is known to have been applied. */

@@ -1,17 +1,21 @@
 package io.waybill.catalog.turns;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.catalog.Platform;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
-/** Which clients have lost a race on which tables, and what turn each is owed for it. */
+/** Which clients have lost races on which tables, and how many turns each is owed for that. */
 final class Claims {
     private static final Duration LIFETIME = Duration.ofSeconds(30);
-    private static final int MAX_TURNS_FOR_A_COMMIT = 4;
+    private static final int MAX_TURNS_WITHOUT_LANDING = 4;
+    private static final int MAX_OWED = 64;
     private static final int MAX_CLAIMS = 100_000;
 
     private final Platform platform;
@@ -23,97 +27,57 @@ final class Claims {
     private record Claimant(TableIdentifier table, String client) {}
 
     /**
-     * @param loser the client's commit that lost first, and {@code losses} how often it has
-     * @param since when the client began to lose, and {@code turnsUsed} how many turns it has had since
-     * @param owed whether its next load takes a turn
+     * @param since when the client began to wait for a commit to land, and {@code turnsUsed} how many turns it has had since
+     * @param owed how many of its next loads take a turn
+     * @param justLanded its next load is only Iceberg's look at what it has committed
      */
-    record Claim(List<TableIdentifier> tables, Writer loser, int losses, long since, int turnsUsed, boolean owed) {
-        /** A commit that keeps losing may be losing to its own client, so its turn is for it alone. */
-        Writer holder() {
-            return losses > 1 ? loser : new Writer(loser.client(), null);
-        }
-
-        /** How many turns have been too short for it. */
-        int misses() {
-            return Math.min(Math.max(turnsUsed, losses - 1), MAX_TURNS_FOR_A_COMMIT);
-        }
-
-        private Claim with(long newSince, int newTurnsUsed, boolean newOwed) {
-            return new Claim(tables, loser, losses, newSince, newTurnsUsed, newOwed);
-        }
-    }
+    record Claim(List<TableIdentifier> tables, Writer loser, long since, int turnsUsed, int owed, boolean justLanded) {}
 
     Claims(Platform platform) {
         this.platform = platform;
     }
 
-    /** The claim that the client's next load would redeem. */
     @Nullable
-    Claim owedTo(TableIdentifier table, String client) {
-        Claim claim = current(table, client);
-        return claim != null && claim.owed ? claim : null;
-    }
-
-    /** Returns the claim to exactly one of the client's loads. */
-    synchronized @Nullable Claim redeem(TableIdentifier table, String client) {
-        Claim claim = owedTo(table, client);
-        if (claim != null) {
-            put(table, claim.with(claim.since, claim.turnsUsed, false));
-        }
-        return claim;
-    }
-
-    synchronized void granted(TableIdentifier table, String client) {
-        Claim claim = current(table, client);
-        if (claim != null) {
-            put(table, claim.with(claim.since, claim.turnsUsed + 1, claim.owed));
-        }
-    }
-
-    synchronized void lost(TableIdentifier table, Writer writer, List<TableIdentifier> tables) {
-        Claim before = current(table, writer.client());
-        if (before == null) {
-            put(table, new Claim(tables, writer, 1, platform.nanoTime(), 0, true));
-            return;
-        }
-        boolean again = writer.equals(before.loser);
-        boolean owed = before.turnsUsed < MAX_TURNS_FOR_A_COMMIT;
-        if (again || before.owed) {
-            put(
-                    table,
-                    new Claim(
-                            tables,
-                            before.loser,
-                            before.losses + (again ? 1 : 0),
-                            before.since,
-                            before.turnsUsed,
-                            owed));
-        } else {
-            put(table, new Claim(tables, writer, 1, before.since, before.turnsUsed, owed));
-        }
-    }
-
-    void finished(TableIdentifier table, Writer writer) {
-        if (current(table, writer.client()) == null) {
-            return;
-        }
-        synchronized (this) {
-            Claim claim = current(table, writer.client());
-            if (claim == null || writer.snapshotId() == null || writer.equals(claim.loser)) {
-                claims.invalidate(new Claimant(table, writer.client()));
-            } else {
-                // Either the loser under a new id, or another thread: remember the loser, but start the client afresh.
-                put(table, claim.with(platform.nanoTime(), 0, claim.owed));
-            }
-        }
-    }
-
-    private @Nullable Claim current(TableIdentifier table, String client) {
+    Claim of(TableIdentifier table, String client) {
         Claim claim = claims.getIfPresent(new Claimant(table, client));
         return claim == null || platform.nanoTime() - claim.since > LIFETIME.toNanos() ? null : claim;
     }
 
-    private void put(TableIdentifier table, Claim claim) {
-        claims.put(new Claimant(table, claim.loser.client()), claim);
+    /** Returns whether this load is one that takes a turn. */
+    synchronized boolean redeem(TableIdentifier table, String client) {
+        Claim claim = of(table, client);
+        boolean takes = claim != null && claim.owed > 0 && !claim.justLanded;
+        update(
+                table,
+                client,
+                it -> new Claim(it.tables, it.loser, it.since, it.turnsUsed, it.owed - (takes ? 1 : 0), false));
+        return takes;
+    }
+
+    synchronized void granted(TableIdentifier table, String client) {
+        update(table, client, it -> new Claim(it.tables, it.loser, it.since, it.turnsUsed + 1, it.owed, it.justLanded));
+    }
+
+    synchronized void lost(TableIdentifier table, Writer writer, List<TableIdentifier> tables) {
+        Claim before = requireNonNullElse(
+                of(table, writer.client()), new Claim(tables, writer, platform.nanoTime(), 0, 0, false));
+        int owed = before.turnsUsed < MAX_TURNS_WITHOUT_LANDING ? Math.min(before.owed + 1, MAX_OWED) : 0;
+        claims.put(
+                new Claimant(table, writer.client()),
+                new Claim(tables, writer, before.since, before.turnsUsed, owed, false));
+    }
+
+    synchronized void finished(TableIdentifier table, Writer writer) {
+        Claim claim = of(table, writer.client());
+        if (claim != null && claim.loser.covers(writer)) {
+            update(
+                    table,
+                    writer.client(),
+                    it -> it.owed == 0 ? null : new Claim(it.tables, it.loser, platform.nanoTime(), 0, it.owed, true));
+        }
+    }
+
+    private void update(TableIdentifier table, String client, Function<Claim, @Nullable Claim> change) {
+        claims.asMap().computeIfPresent(new Claimant(table, client), (_, claim) -> change.apply(claim));
     }
 }

@@ -105,6 +105,13 @@ final class Lines {
         return turn.granted;
     }
 
+    synchronized boolean isHeldBy(TableIdentifier table, String client) {
+        Line line = lines.get(table);
+        return line != null
+                && line.current != null
+                && line.current.wish.holder.client().equals(client);
+    }
+
     /** Ends the client's turn, if it has it. */
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);

@@ -112,10 +112,13 @@ public final class Turns {
 
     /** Holds one load for each lost commit until its sender's turn. All other loads pass at once. */
     public void beforeLoad(TableIdentifier table, String client) {
-        Claims.Claim claim = claims.owedTo(table, client);
-        if (claim != null && claim.tables().size() == 1) {
+        Claims.Claim claim = claims.of(table, client);
+        if (claim == null || lines.isHeldBy(table, client)) {
+            return;
+        }
+        if (claim.tables().size() == 1 || claim.justLanded()) {
             redeem(table, client, lengthFor(claim));
-        } else if (claim != null) {
+        } else if (claim.owed() > 0) {
             takeAll(claim.tables(), client, Message.TAKE_FOR_LOAD, lengthFor(claim));
         }
     }
@@ -126,7 +129,7 @@ public final class Turns {
         Message message = Message.values()[in.tag()];
         Duration length = Comparators.min(Duration.ofMillis(in.number()), LONGEST);
         TableIdentifier table = request.table();
-        Writer writer = new Writer(request.caller().client(), null);
+        Writer writer = new Writer(request.caller().client(), null, false);
         switch (message) {
             case TAKE_FOR_LOAD -> redeem(table, writer.client(), length);
             case TAKE_FOR_COMMIT -> {
@@ -157,9 +160,10 @@ public final class Turns {
 
     /** A writer that is not reached in time keeps its place for its next loss. */
     private void redeem(TableIdentifier table, String client, Duration length) {
-        Claims.Claim claim = claims.redeem(table, client);
+        Claims.Claim claim = claims.of(table, client);
         if (claim != null
-                && lines.take(table, new Lines.Wish(claim.holder(), length, claim.since(), false))
+                && claims.redeem(table, client)
+                && lines.take(table, new Lines.Wish(claim.loser(), length, claim.since(), false))
                         .join()) {
             claims.granted(table, client);
         }
@@ -173,7 +177,7 @@ public final class Turns {
     /** A writer that never comes back stalls the table for its whole turn, so turns start short and grow for a slow writer. */
     private Duration lengthFor(Claims.Claim claim) {
         Duration first = Comparators.min(Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST), LONGEST_FIRST);
-        return Comparators.min(first.multipliedBy(1L << (2 * claim.misses())), LONGEST);
+        return Comparators.min(first.multipliedBy(1L << (2 * Math.min(claim.turnsUsed(), 4))), LONGEST);
     }
 
     /** A message that is lost costs only time, so the reply is ignored. */

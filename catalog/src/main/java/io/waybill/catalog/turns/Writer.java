@@ -1,15 +1,17 @@
 package io.waybill.catalog.turns;
 
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who commits. Many threads may share one client, as in a Spark driver; then only the snapshot id, which Iceberg's Java
- * library keeps when it retries, tells their commits apart.
+ * Who commits. Many threads may share one client, as in a Spark driver.
  *
- * @param snapshotId null for any commit of the client's
+ * @param snapshotId which Iceberg's Java library keeps when it retries
+ * @param movable whether the commit would be rebased, and so has no use for a turn unless it has lost one itself
  */
-public record Writer(String client, @Nullable Long snapshotId) {
+public record Writer(String client, @Nullable Long snapshotId, boolean movable) {
+    /** Whether a commit may use the turn that this writer lost a race for. */
     boolean covers(Writer other) {
-        return client.equals(other.client) && (snapshotId == null || snapshotId.equals(other.snapshotId));
+        return client.equals(other.client) && (!other.movable || Objects.equals(snapshotId, other.snapshotId));
     }
 }

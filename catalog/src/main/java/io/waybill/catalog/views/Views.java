@@ -14,6 +14,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -151,7 +152,7 @@ public final class Views {
     private Outcome written(ViewMetadata view, String file, byte[] row) {
         Uploads uploads = new Uploads(warehouse);
         uploads.put(file, () -> ViewMetadataParser.toJson(view).getBytes(UTF_8));
-        uploads.await();
+        Parallel.await(uploads.written());
         return new Outcome.Done(ViewRows.reply(row));
     }
 }

@@ -27,7 +27,7 @@ class LaneTest {
     private final Ledger ledger = new MemoryLedger(System::currentTimeMillis);
     private final Warehouse warehouse =
             new Warehouse(new InMemoryFileIO(), List.of("s3://warehouse"), true, new Parallel(Runnable::run));
-    private final Lane lane = new Lane(1, ledger, _ -> {});
+    private final Lane lane = new Lane(1, ledger, Runnable::run, _ -> {});
 
     @Test
     void aStepBuiltWhileItsPredecessorWasAbandonedIsNotBuiltOn() {
@@ -55,7 +55,7 @@ class LaneTest {
     void aQueuedRefusalDoesNotHideWhatAnotherNodeCommitted() {
         refuse(lane.tip());
 
-        Lane.Link elsewhere = create(new Lane(1, ledger, _ -> {}).tip());
+        Lane.Link elsewhere = create(new Lane(1, ledger, Runnable::run, _ -> {}).tip());
         lane.abandon(elsewhere);
         ledger.propose(new Command(
                         null, List.of(), List.copyOf(elsewhere.edits().all())))

@@ -63,6 +63,11 @@ public final class Append implements Change {
     }
 
     @Override
+    public boolean isMovable(Draft likelyBase) {
+        return mayRebase || !request.assertsBase();
+    }
+
+    @Override
     public boolean needsFile() {
         return false;
     }

@@ -18,6 +18,11 @@ public interface Change {
      */
     default void prepare(Draft likelyBase) {}
 
+    /** Whether it would be rebased if another commit got there first. */
+    default boolean isMovable(Draft likelyBase) {
+        return false;
+    }
+
     /** The snapshot that it adds, or the first of them. */
     default @Nullable Long snapshotId() {
         return null;

@@ -52,6 +52,11 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     }
 
     @Override
+    public boolean isMovable(Draft likelyBase) {
+        return change.isMovable(likelyBase);
+    }
+
+    @Override
     public boolean needsFile() {
         return change.needsFile();
     }

@@ -136,9 +136,9 @@ public final class StandardCommit implements Change {
         Set<String> overtaken = new HashSet<>();
         for (AssertRefSnapshotID assertion : requirements.check(draft)) {
             String branch = assertion.refName();
-            if (!branches.containsValue(branch) || draft.headOf(branch) == null || !mayRebase(draft)) {
-                boolean couldRebase =
-                        isMovable() && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
+            if (!branches.containsValue(branch) || draft.headOf(branch) == null || !isMovable(draft)) {
+                boolean couldRebase = addsOnlyMovables()
+                        && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
                 throw Requirements.failed(assertion, draft, couldRebase ? REBASE_ADVICE : "");
             }
             overtaken.add(branch);
@@ -158,12 +158,13 @@ public final class StandardCommit implements Change {
         return sent.get(snapshot.sent().parentId());
     }
 
-    private boolean mayRebase(Draft draft) {
-        return !draft.isNew() && isMovable() && consent.test(draft.definition());
+    @Override
+    public boolean isMovable(Draft draft) {
+        return !draft.isNew() && addsOnlyMovables() && consent.test(draft.definition());
     }
 
     /** Whether it does nothing but put appends and compactions on branches. */
-    private boolean isMovable() {
+    private boolean addsOnlyMovables() {
         return !sent.isEmpty()
                 && updates.stream().allMatch(update -> switch (update) {
                     case MetadataUpdate.AddSnapshot add ->
@@ -220,7 +221,7 @@ public final class StandardCommit implements Change {
             }
             if (!follows && !snapshot.hasStaleNumbers(draft, formatVersion)) {
                 snapshot.addUnchanged(draft, inRequest);
-            } else if (follows || (parentId == null && info.keyId() == null) || mayRebase(draft)) {
+            } else if (follows || (parentId == null && info.keyId() == null) || isMovable(draft)) {
                 renumbered.put(
                         info.id(), snapshot.addUnder(draft, parentId, inRequest, rebased.contains(info.id()), uploads));
             } else {

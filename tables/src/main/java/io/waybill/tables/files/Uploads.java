@@ -19,8 +19,8 @@ public final class Uploads {
         writes.put(location, warehouse.write(location, content));
     }
 
-    public void await() {
-        writes.values().forEach(Parallel::await);
+    public CompletableFuture<Void> written() {
+        return CompletableFuture.allOf(writes.values().toArray(CompletableFuture[]::new));
     }
 
     /** Only for files that no command can make live any more. One that stays behind only wastes space. */
