@@ -21,3 +21,6 @@ The twenty as reported passed at once. A variation did not. One report has a ret
 its old manifest list, and so drops another writer's files. If the other writer had *deleted* a file, the old list dropped
 nothing, passed every check, and brought the file back. The catalog now also refuses a snapshot that gains files which it
 neither added nor counted in its summary.
+
+Reading that check showed a second gap, now closed and tested: it trusted file counts, so a stale list that also merged
+manifests could undo an overwrite that swapped one file for another.

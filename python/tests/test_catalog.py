@@ -98,9 +98,12 @@ def test_lost_replies_and_overload_are_resent_under_one_key(gateway: Gateway, na
     assert len(table.snapshots()) == 1
 
 
-def test_a_token_refused_on_a_resend_leaves_the_outcome_unknown(gateway: Gateway, cluster: Cluster, name: str) -> None:
+@pytest.mark.parametrize("status", [401, 419])
+def test_a_token_refused_on_a_resend_leaves_the_outcome_unknown(
+    gateway: Gateway, cluster: Cluster, name: str, status: int
+) -> None:
     table = ours(gateway.uri).create_table(name, SCHEMA)
-    gateway.faults += [landed_then(None), lambda _: 401]
+    gateway.faults += [landed_then(None), lambda _: status]
     with pytest.raises(CommitStateUnknownException) as unknown:
         table.append(rows(1))
 

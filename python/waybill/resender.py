@@ -88,7 +88,7 @@ class Resender(HTTPAdapter):
             if isinstance(answer, SSLError) and not is_change and unanswered >= len(self._nodes):
                 raise answer
             if isinstance(answer, Response) and _is_final(answer):
-                if is_change and unanswered and answer.status_code in (401, 403):
+                if is_change and unanswered and answer.status_code in (401, 403, 419):
                     # A token is refused before the key is looked up, so an earlier sending may have landed.
                     raise _give_up(request, answer)
                 return answer

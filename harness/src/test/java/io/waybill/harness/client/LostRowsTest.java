@@ -44,19 +44,20 @@ class LostRowsTest extends InOneProcess {
     }
 
     /** The other writer swapped one file for another, so the number of files gives nothing away. */
-    @Test
-    void anOldManifestListDoesNotUndoAnOverwrite() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldManifestListDoesNotUndoAnOverwrite(boolean mergesManifests) {
+        table.updateProperties()
+                .set("commit.manifest.min-count-to-merge", mergesManifests ? "2" : "100")
+                .commit();
         List<DataFile> files = Lake.files(table, 3);
         land(Draft.append(table, files.get(0)));
-        ObjectNode retry = Draft.append(table, files.get(2)).request();
+        Draft retry =
+                Draft.of(table, t -> t.newAppend().appendFile(files.get(2)).commit());
+        assertThat(retry.snapshot().allManifests(io)).hasSize(mergesManifests ? 1 : 2);
         table.newOverwrite().deleteFile(files.get(0)).addFile(files.get(1)).commit();
-        Snapshot head = table.currentSnapshot();
 
-        baseIn(retry).put("snapshot-id", head.snapshotId());
-        snapshotIn(retry)
-                .put("parent-snapshot-id", head.snapshotId())
-                .put("sequence-number", head.sequenceNumber() + 1);
-        assertThat(call(Operation.COMMIT_TABLE, retry).status()).isEqualTo(409);
+        assertThat(sendAsIfBuiltOnTheHead(retry).status()).isEqualTo(409);
         assertHolds(table, files.get(1));
     }
 
@@ -65,15 +66,10 @@ class LostRowsTest extends InOneProcess {
     void anOldManifestListDoesNotUndoADelete() {
         List<DataFile> files = Lake.files(table, 2);
         land(Draft.append(table, files.get(0)));
-        ObjectNode retry = Draft.append(table, files.get(1)).request();
+        Draft retry = Draft.append(table, files.get(1));
         table.newDelete().deleteFile(files.get(0)).commit();
-        Snapshot head = table.currentSnapshot();
 
-        baseIn(retry).put("snapshot-id", head.snapshotId());
-        snapshotIn(retry)
-                .put("parent-snapshot-id", head.snapshotId())
-                .put("sequence-number", head.sequenceNumber() + 1);
-        assertThat(call(Operation.COMMIT_TABLE, retry).status()).isEqualTo(409);
+        assertThat(sendAsIfBuiltOnTheHead(retry).status()).isEqualTo(409);
         assertHolds(table);
     }
 
@@ -82,15 +78,10 @@ class LostRowsTest extends InOneProcess {
     void anOldManifestListDoesNotDropADeleteFile() {
         List<DataFile> files = Lake.files(table, 2);
         land(Draft.append(table, files.get(0)));
-        ObjectNode retry = Draft.append(table, files.get(1)).request();
+        Draft retry = Draft.append(table, files.get(1));
         table.newRowDelta().addDeletes(equalityDelete()).commit();
-        Snapshot head = table.currentSnapshot();
 
-        baseIn(retry).put("snapshot-id", head.snapshotId());
-        snapshotIn(retry)
-                .put("parent-snapshot-id", head.snapshotId())
-                .put("sequence-number", head.sequenceNumber() + 1);
-        assertThat(call(Operation.COMMIT_TABLE, retry).status()).isEqualTo(409);
+        assertThat(sendAsIfBuiltOnTheHead(retry).status()).isEqualTo(409);
         assertHolds(table, files.get(0));
     }
 
@@ -155,6 +146,16 @@ class LostRowsTest extends InOneProcess {
         assertHolds(table, files);
         assertThat(table.refs().containsKey("kept")).isEqualTo(tagFirst);
         assertThat(table.snapshot(id) != null).isEqualTo(tagFirst);
+    }
+
+    private Answer sendAsIfBuiltOnTheHead(Draft stale) {
+        ObjectNode request = stale.request();
+        Snapshot head = table.currentSnapshot();
+        baseIn(request).put("snapshot-id", head.snapshotId());
+        snapshotIn(request)
+                .put("parent-snapshot-id", head.snapshotId())
+                .put("sequence-number", head.sequenceNumber() + 1);
+        return call(Operation.COMMIT_TABLE, request);
     }
 
     private DeleteFile equalityDelete() {
