@@ -26,9 +26,10 @@ reported at the step that causes it.
 | 404 for a commit that had landed | 4 of 600 seeds | A day-old commit without a key got 422 instead of 409, but still 404 if its table's name was gone. Clients delete their files at a 404. |
 | Two commits retry for ever | 1 of 1,900 seeds | A queued refusal carried the table that it had seen. When that was out of date, each of two refused commits built on the other's. The fix for an earlier bug had brought this in. |
 | A replay names a purged file | 2 seeds of the first long run | A table's rows outlast the start of its purge, and a day-old commit without a key was recognised in them. Such a table is no longer shown. A node that lagged could also replay a record past its 24 hours, which the check at first allowed; a replay now waits for a read index. |
+| A valid commit is compared with the wrong parent | 11 replies of 400 in 10,000 seeds that passed | A lagging node's rows caught up under a doomed draft, which then found an undecided snapshot in the parent's place. The comparison was kept for the next attempt. It is now kept for one parent only, and a 400 fails a run. |
 | The janitor's sweep stops with an exception | Twice in 670 seeds | Another job had just erased the table, or expired the same snapshots. |
 
-The first three have tests of their own, since a seed replays only on one commit.
+The first three, and the purged file, have tests of their own, since a seed replays only on one commit.
 
 ## Where the simulation was wrong
 

@@ -75,6 +75,7 @@ final class ReplyChecker {
                 "%s had landed, and got %s",
                 attempt,
                 body);
+        PROGRESS.check(answer.status() != 400, "%s is well formed, and got %s", attempt, body);
         boolean young = world.scheduler.millis() - attempt.madeAtMillis < DAY_MILLIS;
         boolean expired = answer.errorType().equals(Problem.KEY_EXPIRED.type());
         SAME_OUTCOME.check(!(young && expired), "%s expired early", attempt);

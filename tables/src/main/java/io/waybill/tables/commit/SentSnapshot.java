@@ -24,6 +24,7 @@ final class SentSnapshot {
     private final Snapshots snapshots;
     private final Manifests manifests;
     private @Nullable Once<Delta> delta;
+    private @Nullable Object comparedWith;
 
     SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
         this.sent = sent;
@@ -40,20 +41,23 @@ final class SentSnapshot {
         return Snapshots.earlier(table, sent.id(), source(), sent.summary());
     }
 
-    /** Reads and checks its files, once. Its parent is in the table, or is the snapshot before it in the same request. */
+    /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
     Delta inspect(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        if (delta == null) {
-            Supplier<List<Manifest>> parentList;
-            if (parentInRequest != null) {
-                if (parentInRequest.delta == null) {
-                    throw Refusal.badRequest("Snapshot " + sent.id() + " comes before its parent");
-                }
-                Once<Delta> parentDelta = parentInRequest.delta;
-                parentList = () -> parentDelta.get().list();
-            } else {
-                SnapshotInfo parent = table.parent(sent.parentId());
-                parentList = () -> manifests.of(parent);
-            }
+        if (parentInRequest == null) {
+            SnapshotInfo parent = table.parent(sent.parentId());
+            return compareWith(parent == null ? "" : parent.manifestList(), () -> manifests.of(parent));
+        }
+        Once<Delta> parentDelta = parentInRequest.delta;
+        if (parentDelta == null) {
+            throw Refusal.badRequest("Snapshot " + sent.id() + " comes before its parent");
+        }
+        return compareWith(parentDelta, () -> parentDelta.get().list());
+    }
+
+    /** Once for each parent: an attempt that lost may have seen an undecided snapshot in the real parent's place. */
+    private Delta compareWith(Object parent, Supplier<List<Manifest>> parentList) {
+        if (delta == null || !parent.equals(comparedWith)) {
+            comparedWith = parent;
             delta = new Once<>(() -> Delta.inspect(sent, parentList, manifests));
         }
         return delta.get();
