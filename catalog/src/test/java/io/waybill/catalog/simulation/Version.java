@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.exceptions.ValidationException;
 
 /** A table under a name, as a reply showed it and as Iceberg's parser understands that. */
 record Version(String name, JsonNode json, TableMetadata metadata) {
@@ -19,7 +20,11 @@ record Version(String name, JsonNode json, TableMetadata metadata) {
     }
 
     static Version of(String name, JsonNode reply) {
-        return new Version(name, reply.get("metadata"), TableMetadataParser.fromJson(reply.get("metadata")));
+        try {
+            return new Version(name, reply.get("metadata"), TableMetadataParser.fromJson(reply.get("metadata")));
+        } catch (ValidationException | IllegalArgumentException e) {
+            throw new Promise.Broken(Promise.LINEAR_HISTORY, "Iceberg rejects table " + name + ": " + e.getMessage());
+        }
     }
 
     String uuid() {
