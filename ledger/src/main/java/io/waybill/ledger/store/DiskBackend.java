@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskBackend implements Backend {
     private final Path directory;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private final RowCache rows = new RowCache();
     private volatile @Nullable Database database;
 
     DiskBackend(Path directory) {
@@ -67,7 +68,7 @@ final class DiskBackend implements Backend {
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-        return with(open -> open.get(space, key));
+        return with(open -> space == Space.ROWS ? rows.get(key, open) : open.get(space, key));
     }
 
     @Override
@@ -77,7 +78,10 @@ final class DiskBackend implements Backend {
 
     @Override
     public void write(Batch batch) {
-        use(open -> open.write(batch));
+        use(open -> {
+            open.write(batch);
+            rows.update(batch);
+        });
     }
 
     @Override
@@ -103,6 +107,7 @@ final class DiskBackend implements Backend {
             Disk.delete(current);
             Disk.rename(next, current);
         }
+        rows.clear();
         database = Database.open(current, false);
         Disk.delete(directory.resolve("staging"));
     }
