@@ -48,9 +48,10 @@ came each time just after a node returned with a backlog of duplicates.
 - The load stalled for up to minutes, so some faults met no traffic, and two runs failed for want of a commit. Iceberg's
   expiry leaks streams, and the first guess was an empty S3 connection pool. Changing the S3 client did not cure it. A
   thread dump showed the cause: two expiries of one table delete each other's manifests, and Iceberg retries each
-  missing one with sleeps, on the pool that all commits share. Operations now use their own threads, and a table has one
-  expiry at a time. No limit or check changed. Runs that were stalled this way were abandoned unchecked, and their seeds
-  run again.
+  missing one with sleeps, on the pool that all commits share. Operations now use their own threads. For a while a
+  table also had one expiry at a time, which took a race out of the load; now they race again, and a clean-up that is
+  still retrying after 20 s is interrupted. Runs that were stalled this way were abandoned unchecked, and their seeds run
+  again.
 - Waiting for a commit scanned the whole history every 20 ms, which was half of the harness's samples in a profile.
 - The checker at first accepted any refusal that was final. A catalog that answered 400 to sound commits would have
   passed, so that is now a failure.
