@@ -203,6 +203,8 @@ class StandInTest {
         return text.replace(run.root(), "ROOT")
                 .replace(run.namespace(), "NAMESPACE")
                 .replaceAll("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}", "UUID")
+                // Iceberg numbers the manifests that it rewrites in parallel as its threads happen to run.
+                .replaceAll("-m\\d+\\.avro", "-mN.avro")
                 .replaceAll("\\d{12,}", "ID")
                 .replaceAll("(manifest_length\": |total-duration\":)\\d+", "$1N");
     }
