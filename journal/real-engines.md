@@ -26,3 +26,5 @@ for 300 ms and then killed. Stock clients go through a balancer that drops one i
 - Alluxio, which Trino's connector pulls in, has version ranges that send Maven to five other repositories. It is excluded.
 - JUnit's parallel pool starts another test whenever one waits for a future. On two cores it had a dozen engines up at
   once, until its size was capped.
+- The shared-table test twice hung in its clean-up, with all its checks passed. It killed the crashed engines a second
+  time, and `Process.onExit` then polled a pid that was in use again. It now leaves ended processes alone.

@@ -33,8 +33,8 @@ class BlobProcessTest {
     private Process process;
 
     @AfterEach
-    void kill() {
-        process.destroyForcibly().onExit().join();
+    void kill() throws InterruptedException {
+        process.destroyForcibly().waitFor();
     }
 
     @Test

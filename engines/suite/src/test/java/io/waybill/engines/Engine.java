@@ -124,7 +124,10 @@ final class Engine implements AutoCloseable {
     /** Kills the process, as a crash would. */
     @Override
     public void close() {
-        process.destroyForcibly().onExit().join();
+        // On a process that ended long ago, onExit would wait for whichever has its pid now.
+        if (process.isAlive()) {
+            process.destroyForcibly().onExit().join();
+        }
     }
 
     private Engine after(String statement) {
