@@ -74,7 +74,8 @@ public final class Proxy implements AutoCloseable {
                             headers,
                             exchange.getRequestBody().readAllBytes()));
             if (answer.status() == 0) {
-                return; // Closing an exchange without a reply breaks the connection.
+                // This breaks the connection. So would returning, but the server would then keep its buffers for good.
+                throw new IOException("No reply");
             }
             byte[] body = path.equals("/v1/nodes") ? redirectToDoors(answer.json()) : answer.body();
             answer.headers().forEach((name, value) -> {
