@@ -57,6 +57,22 @@ class RestartGuardTest {
     }
 
     @Test
+    void noOtherFaultInACommitLetsItsClientDeleteALiveFile() {
+        Transaction restarted = table.newTransaction();
+        restarted.newFastAppend().appendFile(file).commit();
+        String stale = TestOperations.requestFor("t", restarted);
+        add(file);
+        DataFile missing = catalog.newFile(0);
+        catalog.io.deleteFile(missing.location());
+
+        assertThat(catalog.send(Operation.COMMIT_TABLE, "t", stale).status()).isEqualTo(422);
+        assertThat(add(file, missing).status()).isEqualTo(422);
+        assertThat(add(missing).status()).isEqualTo(400);
+        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
+        assertThat(catalog.send(Operation.COMMIT_TABLE, "t", stale).status()).isEqualTo(422);
+    }
+
+    @Test
     void aCompactedFileIsStillRefused() {
         add(file);
         table.refresh();

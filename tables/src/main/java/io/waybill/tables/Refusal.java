@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
 import io.waybill.protocol.Problem;
+import java.util.List;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,15 @@ public final class Refusal extends RuntimeException {
             throw conflict(String.valueOf(e.getMessage()));
         } catch (RuntimeException e) {
             throw badRequest(requireNonNullElse(e.getMessage(), e.toString()));
+        }
+    }
+
+    /** What can be read of a request that is refused anyway. */
+    public static <T> List<T> orNone(Supplier<List<T>> read) {
+        try {
+            return read.get();
+        } catch (Refusal _) {
+            return List.of();
         }
     }
 

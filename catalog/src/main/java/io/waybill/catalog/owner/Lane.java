@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
@@ -81,6 +82,10 @@ final class Lane {
                 rows,
                 undecided.isEmpty() ? null : undecided.getLast().step,
                 generation);
+    }
+
+    Draft draft(Tip tip, long stamp) {
+        return new Draft(tableId, tip.table, tip.rows, stamp, ledger.now());
     }
 
     /** Waits while the queue is full. */

@@ -17,6 +17,7 @@ import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,18 +68,32 @@ final class Target {
     @Nullable
     Receipt landedBefore(@Nullable Draft draft, Rows rows) {
         Receipt receipt = draft == null ? null : change().landedBefore(draft.lineage());
+        return receipt != null
+                ? receipt
+                : meantInstead(draft, rows)
+                        .map(change()::landedElsewhere)
+                        .filter(Objects::nonNull)
+                        .findFirst()
+                        .orElse(null);
+    }
+
+    /** Refuses with a 422 if this table, or the one its writer meant, has a file that the change would add. */
+    void requireNoLiveFiles(@Nullable Draft draft, Rows rows) {
+        Stream<Lineage> named = Stream.ofNullable(draft)
+                .map(it -> new Lineage(it.tableId(), it.lineage().rows().before()));
+        Stream.concat(named, meantInstead(draft, rows))
+                .forEach(table -> change().additions().forEach(files -> files.requireNew(table)));
+    }
+
+    /** The tables with the UUID that the writer expects, if the name is not on one of them. */
+    private Stream<Lineage> meantInstead(@Nullable Draft draft, Rows rows) {
         String uuid = change().tableUuid();
         boolean isMeant = draft != null
                 && !draft.isNew()
                 && draft.definition().metadata().uuid().equalsIgnoreCase(uuid);
-        if (receipt != null || uuid == null || isMeant) {
-            return receipt;
-        }
-        return Uuids.tables(rows, uuid).stream()
-                .map(id -> change().landedElsewhere(new Lineage(id, new Overlay(rows, List.of()))))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null);
+        return uuid == null || isMeant
+                ? Stream.empty()
+                : Uuids.tables(rows, uuid).stream().map(id -> new Lineage(id, new Overlay(rows, List.of())));
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestBuilder;
 import io.waybill.tables.manifest.Manifests;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 import org.apache.iceberg.DataFile;
@@ -41,6 +44,7 @@ public final class Append implements Change {
     private final Manifests manifests;
     private final Uploads requestUploads;
 
+    private @Nullable List<String> declared;
     private @Nullable Definition writtenFor;
     private @Nullable Once<Written> written;
 
@@ -65,6 +69,18 @@ public final class Append implements Change {
     @Override
     public boolean isMovable(Draft likelyBase) {
         return mayRebase || !request.assertsBase();
+    }
+
+    @Override
+    public List<Addition> additions() {
+        if (declared == null) {
+            List<Manifest> sent = Lists.transform(request.manifests(), location -> Manifest.unlisted(location, 0, 0));
+            declared = Stream.concat(
+                            request.paths(),
+                            manifests.readableEntries(sent).stream().map(FileEntry::identity))
+                    .toList();
+        }
+        return List.of(new Addition(request.branch(), declared));
     }
 
     @Override

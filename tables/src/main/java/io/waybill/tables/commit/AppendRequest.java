@@ -69,12 +69,15 @@ record AppendRequest(
                 summary);
     }
 
+    Stream<String> paths() {
+        return dataFiles.stream().map(file -> file.path("file-path").asText());
+    }
+
     /** Stands for the files that it names. */
     long source() {
-        Stream<String> paths =
-                dataFiles.stream().map(file -> file.path("file-path").asText());
+
         return Snapshots.sourceOf(
-                Stream.concat(paths, manifests.stream()).sorted().collect(Collectors.joining("\n")));
+                Stream.concat(paths(), manifests.stream()).sorted().collect(Collectors.joining("\n")));
     }
 
     private static List<JsonNode> objects(String field, JsonNode body) {

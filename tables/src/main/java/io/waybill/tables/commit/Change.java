@@ -38,6 +38,11 @@ public interface Change {
         return landedBefore(table);
     }
 
+    /** As far as its files can be read. Only a refusal needs this. */
+    default List<Addition> additions() {
+        return List.of();
+    }
+
     /** Makes the change, or throws a {@link Refusal}. */
     void applyTo(Draft draft, Uploads uploads);
 

@@ -6,6 +6,7 @@ import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
+import java.util.List;
 import java.util.function.Function;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,11 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     @Override
     public boolean isMovable(Draft likelyBase) {
         return change.isMovable(likelyBase);
+    }
+
+    @Override
+    public List<Addition> additions() {
+        return change.additions();
     }
 
     @Override

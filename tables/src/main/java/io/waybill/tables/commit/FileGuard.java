@@ -3,6 +3,7 @@ package io.waybill.tables.commit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.waybill.ledger.Packer;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a restarted engine, which has lost its key, from adding the same files again. Each new file gets a day-long note
@@ -46,21 +48,21 @@ final class FileGuard {
     static void admit(Draft draft, SnapshotInfo snapshot, List<String> added, Set<String> removed) {
         Lineage table = draft.lineage();
         Set<String> seen = new HashSet<>();
-        Map<String, Event> repeated = new LinkedHashMap<>();
+        Map<String, List<Event>> history = historyOf(table, added);
+        requireNew(
+                table,
+                snapshot.parentId(),
+                Maps.filterKeys(history, file -> !removed.contains(file)),
+                draft.base().version());
         for (String file : added) {
             if (!seen.add(file)) {
                 throw Refusal.alreadyCommitted("The commit adds " + file + " twice", null);
             }
-            List<Event> events = read(table, file);
-            events.stream()
-                    .filter(event -> table.isAncestor(event.serial, snapshot.parentId()))
-                    .findFirst()
-                    .filter(event -> event.fate != Fate.DELETED && !removed.contains(file))
-                    .ifPresent(event -> repeated.put(file, event));
-            write(table, file, new Event(draft.lastSerial(), snapshot.id(), Fate.ADDED), events);
-        }
-        if (!repeated.isEmpty()) {
-            throw refusal(draft, repeated, added.size());
+            write(
+                    table,
+                    file,
+                    new Event(draft.lastSerial(), snapshot.id(), Fate.ADDED),
+                    requireNonNull(history.get(file)));
         }
         Fate fate = carriesRowsOver(snapshot, added) ? Fate.REWRITTEN : Fate.DELETED;
         for (String file : Sets.difference(removed, seen)) {
@@ -71,6 +73,31 @@ final class FileGuard {
         }
     }
 
+    /** Refuses files whose rows the snapshot with this id has. */
+    static void requireNew(Lineage table, @Nullable Long headId, List<String> files) {
+        requireNew(table, headId, historyOf(table, files), Long.MAX_VALUE);
+    }
+
+    /** @param version the last that a receipt may name: a later one is the draft's own */
+    private static void requireNew(
+            Lineage table, @Nullable Long headId, Map<String, List<Event>> history, long version) {
+        Map<String, Event> repeated = new LinkedHashMap<>();
+        history.forEach((file, events) -> events.stream()
+                .filter(event -> table.isAncestor(event.serial, headId))
+                .findFirst()
+                .filter(event -> event.fate != Fate.DELETED)
+                .ifPresent(event -> repeated.put(file, event)));
+        if (!repeated.isEmpty()) {
+            throw refusal(table, version, repeated, history.size());
+        }
+    }
+
+    private static Map<String, List<Event>> historyOf(Lineage table, List<String> files) {
+        Map<String, List<Event>> history = new LinkedHashMap<>();
+        files.forEach(file -> history.put(file, read(table, file)));
+        return history;
+    }
+
     /** A compaction does. An overwrite that adds files may be a copy-on-write update, so it counts too. */
     private static boolean carriesRowsOver(SnapshotInfo snapshot, List<String> added) {
         return !added.isEmpty()
@@ -78,13 +105,13 @@ final class FileGuard {
                 && !Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
     }
 
-    private static Refusal refusal(Draft draft, Map<String, Event> repeated, int files) {
+    private static Refusal refusal(Lineage table, long version, Map<String, Event> repeated, int files) {
         String names = repeated.keySet().stream().limit(MAX_FILES_NAMED).collect(Collectors.joining(", "));
         Event first = repeated.values().iterator().next();
-        Lineage.Landed landed = draft.lineage().landed(first.snapshotId);
+        Lineage.Landed landed = table.landed(first.snapshotId);
         // A receipt is offered only for a whole repeat: after a partial one, some of the files have not landed.
         boolean whole = landed != null
-                && landed.receipt().version() <= draft.base().version()
+                && landed.receipt().version() <= version
                 && repeated.size() == files
                 && first.fate == Fate.ADDED
                 && repeated.values().stream().allMatch(first::equals);

@@ -9,6 +9,7 @@ import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
@@ -23,6 +24,7 @@ final class SentSnapshot {
     private final SnapshotInfo sent;
     private final Snapshots snapshots;
     private final Manifests manifests;
+    private @Nullable List<String> declaredFiles;
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
 
@@ -61,6 +63,26 @@ final class SentSnapshot {
             delta = new Once<>(() -> Delta.inspect(sent, parentList, manifests));
         }
         return delta.get();
+    }
+
+    /** The files that it says it adds, which needs no parent. A file that it also removes is not new, and is left out. */
+    List<String> declaredFiles() {
+        if (declaredFiles == null) {
+            List<Manifest> list = Refusal.orNone(() -> ManifestListReader.read(
+                    sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
+            List<FileEntry> entries = manifests.readableEntries(list.stream()
+                    .filter(manifest -> manifest.snapshotId() == sent.id())
+                    .toList());
+            Set<String> removed = Delta.identities(entries.stream()
+                    .filter(entry -> entry.wasDeletedBy(sent.id()))
+                    .toList());
+            declaredFiles = entries.stream()
+                    .filter(entry -> entry.wasAddedBy(sent.id()))
+                    .map(FileEntry::identity)
+                    .filter(file -> !removed.contains(file))
+                    .toList();
+        }
+        return declaredFiles;
     }
 
     /** Whether another commit has taken its sequence number or row ids. */

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,14 @@ public final class StandardCommit implements Change {
     @Override
     public @Nullable Long snapshotId() {
         return sent.isEmpty() ? null : sent.firstEntry().getKey();
+    }
+
+    @Override
+    public List<Addition> additions() {
+        return sent.values().stream()
+                .map(snapshot -> new Addition(
+                        branches.getOrDefault(snapshot.sent().id(), SnapshotRef.MAIN_BRANCH), snapshot.declaredFiles()))
+                .toList();
     }
 
     @Override

@@ -43,7 +43,7 @@ public record Manifest(
     }
 
     /** A data manifest of which only the file is known. */
-    static Manifest unlisted(String path, long length, int specId) {
+    public static Manifest unlisted(String path, long length, int specId) {
         return new Manifest(
                 path,
                 length,

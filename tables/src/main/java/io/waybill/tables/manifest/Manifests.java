@@ -86,6 +86,13 @@ public final class Manifests {
         return FileEntry.readAll(manifest, warehouse.read(manifest.path()));
     }
 
+    /** The entries of those of the manifests that exist and can be read. */
+    public List<FileEntry> readableEntries(List<Manifest> list) {
+        return warehouse.parallel().map(list, manifest -> Refusal.orNone(() -> entries(manifest))).stream()
+                .flatMap(List::stream)
+                .toList();
+    }
+
     /** The live files of a data manifest. */
     public List<LiveFile> liveFiles(Definition table, Manifest manifest) {
         PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());

@@ -1,11 +1,13 @@
 package io.waybill.tables.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import org.apache.iceberg.SnapshotRefParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,13 @@ public final class Lineage {
         long ordinal = in.number();
         Receipt receipt = new Receipt(tableId, Entry.versionOf(ordinal), in.number(), snapshotId, in.number());
         return new Landed(receipt, ordinal, in.number(), in.number(), in.fixed(), in.fixed(), row != null);
+    }
+
+    public @Nullable Long headOf(String ref) {
+        byte[] json = rows.get(RowKind.REF.of(tableId).text(ref).pack());
+        return json == null
+                ? null
+                : SnapshotRefParser.fromJson(new String(json, UTF_8)).snapshotId();
     }
 
     public boolean retains(long snapshotId) {

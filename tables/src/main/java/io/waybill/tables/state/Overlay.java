@@ -32,6 +32,11 @@ public final class Overlay {
         this.undecided = undecided;
     }
 
+    /** The same rows without this commit's edits. */
+    public Overlay before() {
+        return new Overlay(committed, undecided);
+    }
+
     public Edits edits() {
         return own;
     }

@@ -1,0 +1,177 @@
+package io.waybill.catalog.owner;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.TableState;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One try at a commit: its names resolved, its files checked, and its tables' next versions built. */
+final class Attempt {
+    private final Commit commit;
+    private final Ledger ledger;
+    private final Transaction transaction;
+    private final List<Target> targets;
+    private final Step step;
+    private boolean lostRace;
+
+    enum Outlook {
+        DOOMED,
+        STRICT,
+        MOVABLE
+    }
+
+    Attempt(Commit commit, Ledger ledger, Lanes lanes, RandomGenerator random, Function<Transaction, Step> newStep) {
+        this.commit = commit;
+        this.ledger = ledger;
+        this.transaction = new Transaction(ledger.rows());
+        this.targets = commit.changes().stream()
+                .map(change -> new Target(change, transaction, lanes, random))
+                .toList();
+        this.step = newStep.apply(transaction);
+    }
+
+    Step step() {
+        return step;
+    }
+
+    /** Whether it was refused only because another commit was quicker. */
+    boolean lostRace() {
+        return lostRace;
+    }
+
+    /** Does the slow work, outside any lock, and says how each table's change is likely to fare. */
+    List<Outlook> prepare(Parallel parallel) {
+        if (targets.stream().anyMatch(Target::nameIsFree)) {
+            // No condition shows that a table has come and gone under the name, and an earlier copy may be in it.
+            Parallel.await(ledger.sync());
+        }
+        return commit.caller().denial() != null ? List.of(Outlook.DOOMED) : parallel.map(targets, this::prepare);
+    }
+
+    /** Builds the step and queues it in its lanes. Returns the decision that holds if the log applies it. */
+    Decision enqueue() {
+        // In the order of their ids, so that two transactions cannot wait for each other.
+        List<Lane> lanes = targets.stream()
+                .map(Target::lane)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(Lane::tableId))
+                .toList();
+        return holding(lanes.iterator(), () -> {
+            lanes.forEach(Lane::awaitRoom);
+            Map<Lane, Lane.Tip> tips = new LinkedHashMap<>();
+            lanes.forEach(lane -> tips.put(lane, lane.tip()));
+            Map<Lane, TableState> made = new HashMap<>();
+            Decision decision = decide(tips, made);
+            tips.forEach((lane, tip) -> step.join(lane, tip, made.get(lane)));
+            return decision;
+        });
+    }
+
+    private Outlook prepare(Target target) {
+        Lane lane = target.lane();
+        if (lane == null) {
+            return Outlook.DOOMED;
+        }
+        Draft preview = lane.draft(lane.tip(), 0);
+        try {
+            if (preview.isNew() == target.creates()) {
+                target.change().prepare(preview);
+            }
+            return target.change().isMovable(preview) ? Outlook.MOVABLE : Outlook.STRICT;
+        } catch (Refusal _) {
+            // It comes up again under the lock, where it can be recorded against the right version. That will need
+            // the commit's files, so they are read now.
+            var _ = target.change().additions();
+            return Outlook.DOOMED;
+        }
+    }
+
+    private Decision decide(Map<Lane, Lane.Tip> tips, Map<Lane, TableState> made) {
+        Map<Lane, Draft> drafts = new HashMap<>();
+        tips.forEach((lane, tip) -> drafts.put(lane, lane.draft(tip, step.stamp())));
+        try {
+            if (commit.caller().denial() != null) {
+                throw denied(commit.caller().denial(), drafts);
+            }
+            Receipt earlier = landedBefore(drafts);
+            if (earlier != null) {
+                return Decision.replay(new Outcome.Committed(earlier));
+            }
+            targets.forEach(target ->
+                    made.put(target.lane(), target.apply(drafts.get(target.lane()), transaction, step.uploads())));
+            transaction.requireFit();
+            Lane first = targets.getFirst().lane();
+            return new Decision(
+                    new Outcome.Committed(requireNonNull(drafts.get(first)).receipt()), false, made.get(first), null);
+        } catch (Refusal refusal) {
+            made.clear();
+            transaction.discardEdits();
+            Refusal safe = safeToActOn(refusal, drafts);
+            lostRace = safe.isLostRace();
+            return Decision.fresh(Outcome.refused(safe));
+        }
+    }
+
+    private @Nullable Receipt landedBefore(Map<Lane, Draft> drafts) {
+        List<Target> adding = targets.stream()
+                .filter(target -> target.change().snapshotId() != null)
+                .toList();
+        return Change.allOrNone(adding, target -> target.landedBefore(drafts.get(target.lane()), ledger.rows()));
+    }
+
+    /** A grant may have been revoked after an earlier copy landed, and a 403 would make the client delete its files. */
+    private Refusal denied(String reason, Map<Lane, Draft> drafts) {
+        try {
+            if (landedBefore(drafts) == null) {
+                return new Refusal(Problem.FORBIDDEN, reason);
+            }
+        } catch (Refusal _) {
+            // Part of it has landed. The details are not for this caller.
+        }
+        return Refusal.alreadyCommitted("The commit's files may be in the table already. " + reason, null);
+    }
+
+    /** Clients delete their files at a 400, 404 or 409, so whatever else is wrong, files that may be live get a 422. */
+    private Refusal safeToActOn(Refusal refusal, Map<Lane, Draft> drafts) {
+        if (refusal.problem().status() >= Problem.TOO_LARGE.status()) {
+            return refusal;
+        }
+        if (commit.aged()) {
+            return new Refusal(
+                    Problem.KEY_EXPIRED,
+                    "The commit is over 24 hours old and may have landed before. " + refusal.reason());
+        }
+        try {
+            if (commit.caller().denial() == null) {
+                targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger.rows()));
+            }
+            return refusal;
+        } catch (Refusal live) {
+            return live;
+        }
+    }
+
+    private static <T> T holding(Iterator<Lane> lanes, Supplier<T> work) {
+        return lanes.hasNext() ? lanes.next().building.run(() -> holding(lanes, work)) : work.get();
+    }
+}
