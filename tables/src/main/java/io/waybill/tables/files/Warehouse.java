@@ -78,6 +78,8 @@ public final class Warehouse {
         requireInside(location);
         try {
             return io.newInputFile(location).exists();
+        } catch (NotFoundException _) {
+            return false;
         } catch (RuntimeException e) {
             throw new StorageException(location, e);
         }
