@@ -53,6 +53,8 @@ came each time just after a node returned with a backlog of duplicates.
   still retrying after 20 s is interrupted. Runs that were stalled this way were abandoned unchecked, and their seeds run
   again.
 - Waiting for a commit scanned the whole history every 20 ms, which was half of the harness's samples in a profile.
+- Two runs of 87 faults filled a 4 GB heap and died unchecked. The JDK's HTTP server keeps a connection and its buffers
+  if the handler closes it without a reply: 8,319 of them after 100 s. The proxy now throws instead.
 - The checker at first accepted any refusal that was final. A catalog that answered 400 to sound commits would have
   passed, so that is now a failure.
 - With 512 MB between checkpoints, no run ever truncated its log. `--cramped` does.
