@@ -77,7 +77,7 @@ public final class Node implements AutoCloseable {
                 .setEventLoopPoolSize(limits.threads())
                 .setFileSystemOptions(new FileSystemOptions().setClassPathResolvingEnabled(false)));
         AccessControl access = security.accessControl(ledger);
-        Links links = new Links(vertx, security.peerOptions(), limits.threads(), access.peerToken());
+        Links links = new Links(vertx, security.peerOptions(), limits, access.peerToken());
         liveness = new Liveness(config.id(), this::addresses, raft::sync, links, seams.mayReach());
         ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
         metrics = new Metrics(new Gauges(config.id(), cluster::health, raft::stats, config.dataDirectory()));

@@ -2,6 +2,8 @@ package io.waybill.server;
 
 import static java.util.Comparator.comparingInt;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -17,7 +19,14 @@ enum Option {
     CHECK_DATA_FILES("check-data-files", "true"),
     CACHE_SIZE("cache.size", Runtime.getRuntime().maxMemory() / 4 + "B"),
     MAX_CHANGES("limits.changes", "4096"),
-    MAX_CONNECTIONS("limits.connections", "20000"),
+    /** Sockets must not use up the open files that the ledger needs: a node that cannot open one halts. */
+    MAX_CONNECTIONS(
+            "limits.connections",
+            String.valueOf(Math.min(
+                    50_000,
+                    ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                                    .getMaxFileDescriptorCount()
+                            / 2))),
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
     STOP_DELAY("stop.delay", "500ms"),

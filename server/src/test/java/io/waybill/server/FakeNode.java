@@ -52,7 +52,7 @@ final class FakeNode implements AutoCloseable {
                 id,
                 () -> Map.copyOf(members),
                 () -> hasLeader ? CompletableFuture.completedFuture(null) : new CompletableFuture<>(),
-                new Links(vertx, new HttpClientOptions(), limits.threads(), ""),
+                new Links(vertx, new HttpClientOptions(), limits, ""),
                 _ -> true);
         Router router = new Router(liveness, request -> request.name().isEmpty() ? null : request.table(), request -> {
             served.add(request);

@@ -16,15 +16,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /** Serves routes on one port, from several event loops. */
 public final class Listener {
     private static final int MAX_HEAD = 32 << 10;
     private static final int IDLE_SECONDS = 600;
+    private static final int MAX_TURNED_AWAY = 500;
 
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private final Set<HttpConnection> admitted = ConcurrentHashMap.newKeySet();
+    private final Semaphore turnedAway = new Semaphore(MAX_TURNED_AWAY);
     private final Routes routes;
     private final Gate gate;
     private final Limits limits;
@@ -69,7 +72,10 @@ public final class Listener {
         connection.exceptionHandler(_ -> {}).closeHandler(_ -> admitted.remove(connection));
         if (admitted.size() < limits.connections()) {
             admitted.add(connection);
+        } else if (!turnedAway.tryAcquire()) {
+            connection.close();
         } else {
+            connection.closeHandler(_ -> turnedAway.release());
             // Long enough to hear why.
             Vertx.currentContext().owner().setTimer(1000, _ -> connection.close());
         }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Another node, and the forwarded requests that wait for it. */
 final class Peer {
@@ -28,7 +29,7 @@ final class Peer {
     }
 
     CompletableFuture<Pulse.State> ping() {
-        CompletableFuture<byte[]> reply = post("ping", new byte[0]);
+        CompletableFuture<byte[]> reply = ifReachable(() -> links.probe(uri, root + "ping"));
         CompletableFuture<Pulse.State> state = reply.thenApply(name -> Pulse.State.valueOf(new String(name, UTF_8)));
         var _ = state.whenComplete((_, _) -> reply.cancel(false));
         return state;
@@ -44,8 +45,12 @@ final class Peer {
     }
 
     CompletableFuture<byte[]> post(String action, byte[] body) {
+        return ifReachable(() -> links.post(uri, root + action, body));
+    }
+
+    private CompletableFuture<byte[]> ifReachable(Supplier<CompletableFuture<byte[]>> call) {
         return mayReach.getAsBoolean()
-                ? links.post(uri, root + action, body)
+                ? call.get()
                 : CompletableFuture.failedFuture(new IOException("Cut off from " + uri));
     }
 }
