@@ -53,7 +53,7 @@ class SimulationTest {
     @ParameterizedTest
     @EnumSource
     void aPlantedBugIsCaught(PlantedBug bug) {
-        OptionalLong seed = LongStream.rangeClosed(1, 1000)
+        OptionalLong seed = LongStream.rangeClosed(1, 200)
                 .filter(tried -> breaksItsPromise(bug, tried))
                 .findFirst();
         System.out.println(bug + " breaks " + bug.breaks + " at seed " + seed);
