@@ -10,7 +10,7 @@ later commit's cluster: `workloads/saturate-*.json --closed-loop 384 --rehearse 
 | Stock clients, `--strict` | 2,293, 378 ms | 2,614, 334 ms | 3,102 and 3,219, 281 and 270 ms |
 | Our client | 3,879, 195 ms | 3,366, 245 ms | 5,587 and 5,792, 145 and 147 ms |
 
-The baseline got one run of each, not the three planned: the time on the quiet machine ran out. That matters, because
+The baseline got one run of each, not the three planned, for lack of time. That matters, because
 each cluster was still compiling through its first runs. The baseline's stock run was its first and its native run its
 second, against the first (native) and second (stock) of the later commit. So these figures show no clear gain on many
 small tables. The clear gain is on one hot table, in [hot-table-measurements.md](hot-table-measurements.md).

@@ -1,6 +1,6 @@
 # One log, not shards
 
-The peak is 4,000 commits a second, and the design aims at ten times that. The usual way there is a Raft group for each
+The peak is 4,000 commits a second, and Waybill aims at ten times that. The usual way there is a Raft group for each
 shard of the tables.
 
 | Option | Evidence from throw-away programs (three JVMs, 12 cores, 1 KB commands) | Cost |
