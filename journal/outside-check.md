@@ -44,7 +44,7 @@ Three runs, on commits 697fae0, b1af81a and 507454c: 57,866 requests, 22,853 cha
 | A lost or reused key finds its commit | A repeated key, file, snapshot or writer's sequence gets the original receipt | 345 | 0 |
 | A key's lookup is true | It agrees with the earlier reply | 1,866 | 0 |
 | Late copies change nothing | A resent create, drop, rename or property change leaves the table alone | 114 | 0 |
-| A live file gets 422 | Also when something else is wrong with the request (the last two runs) | 132 | **132** |
+| A live file gets 422 | Also when something else is wrong with the request (the last two runs) | 132 | **132**, since fixed |
 
 Keys 23 hours old or 4 minutes ahead landed. Keys 25 hours old got 422, and those an hour ahead or of version 4 got 400.
 The replicas' hashes agreed after each run.
@@ -59,6 +59,9 @@ bug of its own: it expected 200 for a transaction, where the protocol says 204.
 gets 422, so that the client keeps the file. At 507454c a failed requirement or file check came first. An engine that
 restarts without its key, and sends its file again on its old base, got 409 from both endpoints. With a second file that
 was missing, it got 400. No row was doubled, but those statuses allow the client to delete a file that the table needs.
+
+`4a13671` fixed it: a refusal now reads the request's files, and becomes a 422 if any of them is live. `RestartGuardTest`
+has a test for it. The three runs above predate the fix.
 
 | Also seen | Result |
 | --- | --- |
