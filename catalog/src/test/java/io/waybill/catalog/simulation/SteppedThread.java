@@ -9,14 +9,20 @@ import java.util.function.Consumer;
 
 /** A virtual thread that runs only when it is told to, in steps that each end where it waits for another thread. */
 final class SteppedThread {
+    private static final String NAME = "simulated";
+
     private final Executor scheduler;
+    private final Consumer<Throwable> onFailure;
+    private volatile Thread carrier = Thread.currentThread();
     private final Thread thread;
     private final BlockingQueue<Runnable> resumptions = new LinkedBlockingQueue<>();
     private volatile boolean stepping;
 
     private SteppedThread(Runnable task, Executor scheduler, Consumer<Throwable> onFailure) {
         this.scheduler = scheduler;
+        this.onFailure = onFailure;
         this.thread = Jdk.virtualThreadsOn(this::wake)
+                .name(NAME)
                 .uncaughtExceptionHandler((_, e) -> onFailure.accept(e))
                 .unstarted(task);
     }
@@ -34,8 +40,12 @@ final class SteppedThread {
     private void wake(Runnable continuation) {
         if (stepping) {
             resumptions.add(continuation);
-        } else {
+        } else if (Thread.currentThread().equals(carrier)
+                || Thread.currentThread().getName().equals(NAME)) {
             scheduler.execute(() -> step(continuation));
+        } else {
+            onFailure.accept(
+                    new IllegalStateException(Thread.currentThread() + " woke a thread, so this run would not replay"));
         }
     }
 
@@ -44,6 +54,7 @@ final class SteppedThread {
      * the real clock, so it must not end the step.
      */
     private void step(Runnable continuation) {
+        carrier = Thread.currentThread();
         stepping = true;
         continuation.run();
         while (thread.isAlive() && thread.getState() != Thread.State.WAITING) {
