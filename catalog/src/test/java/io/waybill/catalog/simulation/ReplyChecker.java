@@ -98,6 +98,9 @@ final class ReplyChecker {
         }
         String outcome = Json.of(reply).path("outcome").asText();
         world.coverage.add("lookup " + outcome);
+        boolean wasRefused = wasAnswered && Attempt.causesCleanUp(attempt.answer.status());
+        REFUSAL_IS_FINAL.check(
+                !(wasRefused && outcome.equals("unseen")), "%s was refused, and its key can still land", attempt);
         boolean right = switch (outcome) {
             case "committed" -> attempt.goal.landing != null;
             case "refused" -> !attempt.hasLanded();
