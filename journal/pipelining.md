@@ -40,3 +40,8 @@ The owners catch up from the rows. The price is that a hot table pauses for one 
   that was built across an abandonment does not join the queue, and a head without its row fails the attempt.
 - **A stale load.** The simulation found a load sharing the metadata file of a step that had been decided but not yet
   removed from the queue, and was older than the committed version.
+- **A convoy on the lock.** One table offered 1,000 appends a second on a busy machine managed 11 to 177 a second for
+  25 s, and 1,700 once the arrivals stopped. We expected long manifest lists, but the profile showed under 3% of the CPU in
+  building commits. The table's fair lock, and the chain of steps waiting to be proposed, each passed from thread to
+  thread, and every hand-over waited behind thousands of runnable threads. Now one thread builds the whole backlog and
+  proposals are chained as callbacks. The load then held, at 1,010 a second and a p99 of 33 ms, though on a quieter machine.

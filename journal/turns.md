@@ -22,6 +22,11 @@ ended the giving up, at the same throughput.
   force: each lapsed turn made the line longer. Now a waiter leaves the line after 4 s and keeps only its seniority,
   lapsed turns draw on a budget of a tenth of the table's time, and a commit that is already stale does not wait at all.
 - **Shared identities.** Threads that share one stock catalog share one identity, so any sibling's success ended the
-  loser's turn. One row delta among seven appenders lost 10 retries of 10. Iceberg's Java client keeps its snapshot id
-  when it retries, so a commit that loses twice now gets a turn for that id alone. Many strict threads on one identity
-  still share one place in line, since nothing in a load says which thread sent it.
+  loser's turn. One row delta among seven appenders lost 10 retries of 10. Our first cure reserved a second turn for
+  the loser's snapshot id alone.
+- **That cure was worse.** With 40 strict writers offering 20 commits a second, and a writer's operations overlapping,
+  9.2 a second landed against 21 with no turns at all. A turn that one operation's load took was reserved for another that
+  was asleep in its backoff, and the load that follows every commit took turns too. Now any strict commit of the client
+  may use its turn and a rebasable one may not, each loss is counted, and the load after a commit is skipped. All 21 a
+  second then landed. Many strict threads on one identity still share one place in line, since nothing in a load says
+  which thread sent it.
