@@ -74,6 +74,33 @@ has a test for it. The three runs above predate the fix.
 | A landed snapshot, resent under a new key after its table was renamed, gets 404 | Left |
 | An append with a wrong `file-size-in-bytes` is accepted | Left: only existence is promised |
 
+## The run after the fixes
+
+The unchanged check ran once more, on commit a31c1aa with seed 1: 21,320 requests, 8,709 changes, 4,163 table loads and
+7,878 rows, through all seven rounds of faults. Every promise held, the replicas' hashes agreed, and all 12 doctored
+records were caught.
+
+| Promise | Checks | Failed |
+| --- | --- | --- |
+| An acknowledged commit is saved | 7,878 | 0 |
+| A key takes effect at most once | 15,756 | 0 |
+| A retry gets the original outcome | 4,335 | 0 |
+| A refusal never lands | 686 | 0 |
+| One linear history | 12,273 | 0 |
+| Requirements were true | 355 | 0 |
+| A conflict has a cause | 202 | 0 |
+| Transactions are all or nothing | 2,495 | 0 |
+| Reads are linearizable | 8,326 | 0 |
+| No load names a missing file | 3,362 | 0 |
+| A minority refuses | 135 | 0 |
+| A majority serves with no operator | 38 | 0 |
+| A lost or reused key finds its commit | 123 | 0 |
+| A key's lookup is true | 755 | 0 |
+| Late copies change nothing | 38 | 0 |
+| A live file gets 422 | 64 | 0 |
+
+The live-file checks are 16 each of a stale append, a stale standard commit, a wrong schema and a second, missing file.
+
 ## What it leaves out
 
 It ran on one busy machine at under 100 commits a second, far below the peak. It has no network partition, power loss,

@@ -41,3 +41,8 @@ The first three, and the purged file, have tests of their own, since a seed repl
 - **About one seed in 600 could not replay, or hung.** Since JDK 24 a virtual thread also unmounts at a contended monitor,
   and `new Deflater()` shares one with the JVM's cleaner thread. A step now lasts until the thread parks, however often
   the JVM suspends it. For the same reason a thread is preempted only while it holds no monitor.
+- **The planted unrecorded refusal stopped counting as caught.** It failed runs under other promises but never under
+  `REFUSAL_IS_FINAL` in 200 seeds, so `a31c1aa` gives that name to a refused key whose lookup says `unseen`, which already
+  failed as `SAME_OUTCOME`, and seed 3 now shows it. The same runs fail as before, but no planted bug now proves the check
+  that a refused request never lands: with the lookup checks switched off, this one failed 105 of 200 seeds, 95 as
+  `SAME_OUTCOME`, 10 as `PROGRESS` and none by landing.
