@@ -34,3 +34,6 @@ ids fails the new table's condition. A stamp only has to differ from rivals for 
 - Only conflicts of a keyless commit over a day old were turned into 422. The simulation showed one that had landed
   getting a 404 after a rename, so every refusal of such a commit is a 422 now.
 - `record(key) == null` does not mean "unseen" after a restore. A key lookup asks the log with a command that cannot apply.
+- The file guard ran last, so a restarted engine that sent live files on a stale base got a 409. An outside check found it.
+  Making every such refusal a 422 then failed the Flink field test, whose sink needs the 409 to see that its checkpoint has
+  landed. Sinks delete no data on a lost race, so they keep the 409.

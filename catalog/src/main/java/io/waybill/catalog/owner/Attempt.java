@@ -163,7 +163,7 @@ final class Attempt {
         }
         try {
             if (commit.caller().denial() == null) {
-                targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger.rows()));
+                targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger.rows(), refusal));
             }
             return refusal;
         } catch (Refusal live) {

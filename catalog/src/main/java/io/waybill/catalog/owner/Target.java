@@ -78,11 +78,11 @@ final class Target {
     }
 
     /** Refuses with a 422 if this table, or the one its writer meant, has a file that the change would add. */
-    void requireNoLiveFiles(@Nullable Draft draft, Rows rows) {
+    void requireNoLiveFiles(@Nullable Draft draft, Rows rows, Refusal otherwise) {
         Stream<Lineage> named = Stream.ofNullable(draft)
                 .map(it -> new Lineage(it.tableId(), it.lineage().rows().before()));
         Stream.concat(named, meantInstead(draft, rows))
-                .forEach(table -> change().additions().forEach(files -> files.requireNew(table)));
+                .forEach(table -> change().additions().forEach(files -> files.requireNew(table, otherwise)));
     }
 
     /** The tables with the UUID that the writer expects, if the name is not on one of them. */

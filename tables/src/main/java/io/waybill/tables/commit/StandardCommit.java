@@ -82,7 +82,9 @@ public final class StandardCommit implements Change {
     public List<Addition> additions() {
         return sent.values().stream()
                 .map(snapshot -> new Addition(
-                        branches.getOrDefault(snapshot.sent().id(), SnapshotRef.MAIN_BRANCH), snapshot.declaredFiles()))
+                        branches.getOrDefault(snapshot.sent().id(), SnapshotRef.MAIN_BRANCH),
+                        snapshot.declaredFiles(),
+                        snapshot.sent().summary()))
                 .toList();
     }
 

@@ -27,6 +27,10 @@ public final class StreamMarks {
 
     private StreamMarks() {}
 
+    static boolean areIn(Map<String, String> summary) {
+        return !positions(summary).isEmpty();
+    }
+
     /** Whether one of the summary's streams has committed since the snapshot with this serial. */
     static boolean movedSince(Lineage table, Map<String, String> summary, long serial) {
         return positions(summary).keySet().stream()
