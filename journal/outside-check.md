@@ -106,3 +106,5 @@ The live-file checks are 16 each of a stale append, a stale standard commit, a w
 It ran on one busy machine at under 100 commits a second, far below the peak. It has no network partition, power loss,
 wrong clock or real wait of 24 hours. It does not cover deletes, compaction, expiry, starvation, access control,
 membership changes or Waybill's own clients.
+
+It was run once more at `e0ab0c7`, after the last change to the commit path: 21,226 requests, and all held.
