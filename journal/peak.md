@@ -18,6 +18,13 @@ and the latency is mostly waiting for one.
 These are single runs, not alternated. The same load on the same kind of machine, before the row cache, carried only
 2,604 commits a second; other tenants of the host may explain as much of that gap as the cache does.
 
+## A node that comes back
+
+We expected the leader's death to be the hard part of the peak. It cost a 646 ms gap, and two nodes then carried the load.
+The return was worse: 15 s after it 13,000 operations were waiting. The likely cause, which we have not profiled, is that
+the node takes back a third of the tables at once, with cold caches and uncompiled code, on a machine with no spare cores.
+Handing tables back gradually is the next thing to try.
+
 ## Not tried
 
 - A load waits 11 ms at p50, and nearly all of that should be its read index. We have not traced why.
