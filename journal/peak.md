@@ -38,3 +38,8 @@ Handing tables back gradually is the next thing to try.
 
 At 9,000 appends a second, offered open loop to three nodes with a limit of 20,000 open files, two nodes halted because
 RocksDB could not open a file: the default allowed 20,000 connections. It now allows half the limit.
+
+That was not enough. Offered 20,000 appends a second on one machine, about twice its capacity, with 26,000 requests under
+way, one node of three still halted for the same reason. No promise was broken, and the other two went on at 6,000 a
+second. Probably sockets are accepted faster than the busy event loops count and close them, so the limit has to be
+applied where they are accepted. That is not done.
