@@ -123,13 +123,18 @@ final class Lines {
         return turn.granted;
     }
 
-    /** Starts the client's turns on these tables again, with this length. Returns the tables on which it has one. */
-    synchronized List<TableIdentifier> renew(List<TableIdentifier> tables, String client, Duration length) {
+    /**
+     * Starts the client's turns on these tables again, with this length. Returns the tables on which it has one.
+     *
+     * @param usable false while its load still waits, so that a lapse is not its doing and adds no debt
+     */
+    synchronized List<TableIdentifier> renew(
+            List<TableIdentifier> tables, String client, Duration length, boolean usable) {
         List<TableIdentifier> held =
                 tables.stream().filter(table -> isHeldBy(table, client)).toList();
         for (TableIdentifier table : held) {
             Line line = lineOf(table);
-            start(table, line, requireNonNull(line.current), length);
+            start(table, line, requireNonNull(line.current), length, usable);
         }
         return held;
     }
@@ -157,6 +162,15 @@ final class Lines {
         }
     }
 
+    /** Ends the client's turn unused, if it has it. */
+    synchronized void giveUp(TableIdentifier table, String client) {
+        if (isHeldBy(table, client)) {
+            Line line = lineOf(table);
+            requireNonNull(line.current).stopTimer();
+            reopen(table, line);
+        }
+    }
+
     private void waitOn(TableIdentifier table, Line line, Turn turn, long deadline) {
         long now = platform.nanoTime();
         long left = Math.min(deadline - now, line.lastUsedNanos + PATIENCE.toNanos() - now);
@@ -169,11 +183,13 @@ final class Lines {
         }
     }
 
-    private void start(TableIdentifier table, Line line, Turn turn, Duration length) {
+    private void start(TableIdentifier table, Line line, Turn turn, Duration length, boolean usable) {
         line.current = turn;
         turn.startNanos = platform.nanoTime();
         startTimer(turn, length, () -> {
-            inDebtUntil.put(table, platform.nanoTime() + debt(table) + DEBT_PER_STALL * length.toNanos());
+            if (usable) {
+                inDebtUntil.put(table, platform.nanoTime() + debt(table) + DEBT_PER_STALL * length.toNanos());
+            }
             reopen(table, line);
         });
     }
@@ -190,7 +206,7 @@ final class Lines {
             boolean granted = debt(table) < MAX_DEBT.toNanos();
             next.stopTimer();
             if (next.granted.complete(granted) && granted) {
-                start(table, line, next, next.wish.length);
+                start(table, line, next, next.wish.length, false);
             }
         }
         if (line.current == null && line.waiting.isEmpty()) {

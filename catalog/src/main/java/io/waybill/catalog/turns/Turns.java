@@ -1,5 +1,7 @@
 package io.waybill.catalog.turns;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.Comparators;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
@@ -113,8 +115,15 @@ public final class Turns {
                     .filter(each -> claims.redeem(each, client))
                     .toList();
             Duration length = lengthFor(claim, tables.size());
-            List<TableIdentifier> taken = takeTogether(owed, new Lines.Wish(claim.loser(), length, claim.since()));
-            lines.renew(taken, client, length).forEach(each -> claims.granted(each, client, length));
+            long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
+            List<TableIdentifier> taken = takeTogether(owed, new Lines.Wish(claim.loser(), length, claim.since()), deadline);
+            if (Waits.abandoned().isDone()) {
+                // Its client may only have timed it out, and be about to send it again.
+                owed.forEach(each -> lines.giveUp(each, client));
+                owed.forEach(each -> claims.refund(each, client, deadline));
+            } else {
+                lines.renew(taken, client, length, true).forEach(each -> claims.granted(each, client, length));
+            }
         }
     }
 
@@ -123,9 +132,8 @@ public final class Turns {
      * not stall the others. It is then taken again, and those that are held meanwhile last twice as long each time.
      * A writer that is not reached in time keeps its place for its next loss.
      */
-    private List<TableIdentifier> takeTogether(List<TableIdentifier> tables, Lines.Wish first) {
+    private List<TableIdentifier> takeTogether(List<TableIdentifier> tables, Lines.Wish first, long deadline) {
         String client = first.holder().client();
-        long deadline = platform.nanoTime() + LONGEST_WAIT.toNanos();
         List<TableIdentifier> wanted = new ArrayList<>(tables);
         Lines.Wish wish = first;
         while (true) {
@@ -143,7 +151,7 @@ public final class Turns {
                 }
             }
             Duration longer = Comparators.min(wish.length().multipliedBy(2), LONGEST);
-            if (lines.renew(wanted, client, longer).size() == wanted.size()) {
+            if (lines.renew(wanted, client, longer, false).size() == wanted.size()) {
                 return wanted;
             }
             wish = new Lines.Wish(wish.holder(), longer, wish.since());

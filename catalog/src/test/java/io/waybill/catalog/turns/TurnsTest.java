@@ -97,7 +97,6 @@ class TurnsTest {
     }
 
     @Test
-    @ExpectedToFail("Each lapse adds to the first table's debt, until it gives no turns")
     void aSlowOneGetsItBackHoweverOftenThatHappens() {
         List<TableIdentifier> tables = tables(2);
         commit(tables, false);
@@ -123,21 +122,41 @@ class TurnsTest {
     void aLoadWhoseSenderHangsUpLeavesTheLine() {
         List<TableIdentifier> table = tables(1);
         commit(table, false);
-        CompletableFuture<Void> hungUp = new CompletableFuture<>();
         try (Turns.Pass _ = turns.pass(table, APPENDER, false)) {
-            CompletableFuture<Void> load = runAsync(
-                    () -> Waits.during(hungUp, () -> {
-                        turns.beforeLoad(table.getFirst(), STRICT.client());
-                        return true;
-                    }),
-                    clock);
-            await().atMost(SOON).until(() -> clock.runningTimers() == 1);
-
-            hungUp.complete(null);
-
-            assertThat(load).succeedsWithin(SOON);
+            hangUpOnLoad(table.getFirst(), 1);
         }
         assertThat(clock.runningTimers()).as("turns under way").isZero();
+    }
+
+    /** Waybill's clients time a load out and resend it sooner than a line may end. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void andItsResendGetsTheTurn(int count) {
+        List<TableIdentifier> tables = tables(count);
+        commit(tables, false);
+        try (Turns.Pass _ = turns.pass(List.of(tables.getLast()), APPENDER, false)) {
+            hangUpOnLoad(tables.getFirst(), count);
+        }
+        assertThat(clock.runningTimers()).as("turns for the load that has left").isZero();
+
+        turns.beforeLoad(tables.getFirst(), STRICT.client());
+
+        assertThat(clock.runningTimers()).as("turns for its resend").isEqualTo(count);
+    }
+
+    /** Or the client would give up on the load, which is worse than another lost race. */
+    @Test
+    void resendsShareTheFirstSendingsTwentySeconds() {
+        List<TableIdentifier> table = tables(1);
+        commit(table, false);
+        try (Turns.Pass _ = turns.pass(table, APPENDER, false)) {
+            for (int sending = 0; sending < 2; sending++) {
+                hangUpOnLoad(table.getFirst(), 1);
+                clock.advance(Duration.ofSeconds(10));
+            }
+
+            assertThat(load(table.getFirst(), STRICT)).succeedsWithin(SOON);
+        }
     }
 
     @Test
@@ -245,6 +264,19 @@ class TurnsTest {
 
     private CompletableFuture<Void> load(TableIdentifier table, Writer writer) {
         return runAsync(() -> turns.beforeLoad(table, writer.client()), clock);
+    }
+
+    private void hangUpOnLoad(TableIdentifier table, int timersOnceItWaits) {
+        CompletableFuture<Void> hungUp = new CompletableFuture<>();
+        CompletableFuture<Void> load = runAsync(
+                () -> Waits.during(hungUp, () -> {
+                    turns.beforeLoad(table, STRICT.client());
+                    return true;
+                }),
+                clock);
+        await().atMost(SOON).until(() -> clock.runningTimers() == timersOnceItWaits);
+        hungUp.complete(null);
+        assertThat(load).succeedsWithin(SOON);
     }
 
     private static List<Writer> writers(int count) {
