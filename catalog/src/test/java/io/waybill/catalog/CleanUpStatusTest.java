@@ -339,16 +339,28 @@ class CleanUpStatusTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Iceberg's library tries again only after a 409, so a 422 would fail such a change at every race")
     void aFileThatALosingReplacementAdds() {
         land(Prepared.append(table, live));
-        Prepared loser = Prepared.of(table, _ -> {});
-        loser.commit(
-                null, TableMetadata.buildFrom(loser.refresh()).removeRef("main").build());
-        loser.then(draft -> draft.newAppend().appendFile(live).commit());
+        Prepared loser = replacement(live);
+        Prepared fresh = replacement(file(table));
         land(Prepared.append(table, file(table)));
 
-        assertThat(commit(loser).status()).isNotEqualTo(409);
+        Reply refusal = commit(loser);
+
+        assertThat(refusal.status()).isEqualTo(422);
+        assertThat(json(refusal).at("/error/type").asText()).isEqualTo("UnprocessableEntityException");
+        assertThat(commit(fresh).status()).isEqualTo(409);
+        table.refresh();
+        assertThat(commit(replacement(live)).status()).isEqualTo(200);
+    }
+
+    private Prepared replacement(DataFile file) {
+        Prepared replace = Prepared.of(table, _ -> {});
+        replace.commit(
+                null,
+                TableMetadata.buildFrom(replace.refresh()).removeRef("main").build());
+        replace.then(draft -> draft.newAppend().appendFile(file).commit());
+        return replace;
     }
 
     @Test

@@ -34,7 +34,14 @@ final class Claims {
      * @param justLanded its next load is only Iceberg's look at what it has committed
      * @param deadline of a load whose sender hung up, which its resend keeps
      */
-    record Claim(List<TableIdentifier> tables, Writer loser, long since, Pace pace, int owed, boolean justLanded, @Nullable Long deadline) {
+    record Claim(
+            List<TableIdentifier> tables,
+            Writer loser,
+            long since,
+            Pace pace,
+            int owed,
+            boolean justLanded,
+            @Nullable Long deadline) {
         private Claim with(Pace newPace, int nowOwed) {
             return new Claim(tables, loser, since, newPace, nowOwed, false, null);
         }
@@ -64,7 +71,10 @@ final class Claims {
 
     /** The load that redeemed a turn has left without it. */
     synchronized void refund(TableIdentifier table, String client, long deadline) {
-        update(table, client, it -> new Claim(it.tables, it.loser, it.since, it.pace, it.owed + 1, it.justLanded, deadline));
+        update(
+                table,
+                client,
+                it -> new Claim(it.tables, it.loser, it.since, it.pace, it.owed + 1, it.justLanded, deadline));
     }
 
     synchronized void granted(TableIdentifier table, String client, Duration length) {
@@ -73,10 +83,12 @@ final class Claims {
 
     synchronized void lost(TableIdentifier table, Writer writer, List<TableIdentifier> tables) {
         Claim before = requireNonNullElse(
-                of(table, writer.client()), new Claim(tables, writer, platform.nanoTime(), Pace.UNKNOWN, 0, false, null));
+                of(table, writer.client()),
+                new Claim(tables, writer, platform.nanoTime(), Pace.UNKNOWN, 0, false, null));
         Pace pace = before.pace.afterLoss(writer, platform.nanoTime());
         int owed = pace.overruns() < MAX_OVERRUNS ? Math.min(before.owed + 1, MAX_OWED) : 0;
-        claims.put(new Claimant(table, writer.client()), new Claim(tables, writer, before.since, pace, owed, false, null));
+        claims.put(
+                new Claimant(table, writer.client()), new Claim(tables, writer, before.since, pace, owed, false, null));
     }
 
     synchronized void finished(TableIdentifier table, Writer writer) {

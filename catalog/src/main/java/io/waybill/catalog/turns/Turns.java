@@ -116,7 +116,8 @@ public final class Turns {
                     .toList();
             Duration length = lengthFor(claim, tables.size());
             long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
-            List<TableIdentifier> taken = takeTogether(owed, new Lines.Wish(claim.loser(), length, claim.since()), deadline);
+            List<TableIdentifier> taken =
+                    takeTogether(owed, new Lines.Wish(claim.loser(), length, claim.since()), deadline);
             if (Waits.abandoned().isDone()) {
                 // Its client may only have timed it out, and be about to send it again.
                 owed.forEach(each -> lines.giveUp(each, client));

@@ -249,10 +249,22 @@ public final class Repeats {
                 requireUnencrypted(table, head, otherwise);
                 FileGuard.requireUnseen(table, files.added());
                 OtherBranches.requireNone(table, ledger.rows(), files.added(), otherwise, ledger.now());
+            } else if (cleared.contains(SnapshotRef.MAIN_BRANCH)) {
+                requireNoneReplaced(table, files.added(), otherwise, ledger.now());
             }
         }
         if (otherwise.problem() != Problem.CONFLICT) {
             FileGuard.requireUnseen(table, statisticsFiles);
+        }
+    }
+
+    /** Iceberg's library sends a replacement again unchanged, so a 409 would gain it nothing. */
+    private static void requireNoneReplaced(Lineage table, List<String> files, Refusal conflict, long nowMillis) {
+        try {
+            FileGuard.requireNew(table, table.headOf(SnapshotRef.MAIN_BRANCH), files, Set.of(), nowMillis);
+        } catch (Refusal live) {
+            // Not as a repeat: the files have landed, but this replacement has not.
+            throw new Refusal(Problem.UNPROCESSABLE, conflict.reason() + ". " + live.reason());
         }
     }
 
