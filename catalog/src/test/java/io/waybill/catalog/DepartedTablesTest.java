@@ -4,22 +4,23 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Departures;
+import io.waybill.catalog.names.Names;
 import io.waybill.ledger.BackupHolds;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.RowKind;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -31,12 +32,12 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
 class DepartedTablesTest {
@@ -140,12 +141,7 @@ class DepartedTablesTest {
         DataFile file = catalog.newFile(0);
         catalog.create("stays", shared).newFastAppend().appendFile(file).commit();
         catalog.create("t", shared);
-        Ledger forgetful = Reflection.newProxy(
-                Ledger.class,
-                (_, method, arguments) -> method.getName().equals("propose")
-                        ? CompletableFuture.failedFuture(new UnavailableException("As if after the backup"))
-                        : method.invoke(catalog.ledger, arguments));
-        catalog.newNode(forgetful).handle(catalog.request(Operation.UNREGISTER_TABLE, "t", ""));
+        catalog.unregisterAfterTheBackup("t");
         catalog.owner = catalog.newNode(catalog.asRestored());
 
         TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
@@ -233,10 +229,7 @@ class DepartedTablesTest {
                 bringsDirectory && first.status() == 503 ? catalog.send(Operation.UNREGISTER_TABLE, "t", "") : first);
 
         assertThat(left.snapshots()).hasSize(1);
-        Warehouse warehouse =
-                new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Runnable::run), () -> false);
-        assertThat(new Departures(catalog.ledger, warehouse).mayConcern("other", List.of(catalog.warehouse + "/data")))
-                .isTrue();
+        assertThat(noticesCover("/data")).isTrue();
     }
 
     @Test
@@ -250,28 +243,75 @@ class DepartedTablesTest {
     }
 
     @Test
-    @ExpectedToFail("Notices name only known directories, and those of a long history are found in the background")
     void theNoticesCoverALongHistoryThatLeavesBeforeItIsRead() {
+        takeAndDeleteANeighboursFile();
+        Table table = catalog.table("t", "owner");
+        for (int i = 0; i < 1001; i++) {
+            String append = TestCatalog.appendOf(table.spec(), Lake.file(table)).toString();
+            assertThat(catalog.send(Operation.APPEND, "t", append).status()).isEqualTo(200);
+        }
+        registerAsCopy();
+
+        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "copy", ""));
+
+        assertThat(noticesCover("/data")).isTrue();
+        assertThat(noticesCover("/other")).isFalse();
+    }
+
+    @Test
+    void andATableThatLeavesRightAfterAnUpgrade() {
+        takeAndDeleteANeighboursFile();
+        long id = Names.tableId(catalog.ledger.rows().get(Names.key(TableIdentifier.of(TestCatalog.NAMESPACE, "t"))));
+        List<Edit> unindexed = Footprint.removal(catalog.ledger.rows(), id);
+        unindexed.add(new Edit.DeleteRange(
+                RowKind.FOOTPRINT.of(id).pack(), RowKind.FOOTPRINT.of(id).packEnd()));
+        unindexed.add(new Edit.Delete(Footprint.completeKey()));
+        catalog.ledger.propose(new Command(null, List.of(), unindexed)).join();
+
+        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
+
+        assertThat(noticesCover("/data")).isTrue();
+        assertThat(noticesCover("/other")).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"InvalidObjectState, 200", "denied, 200", "SlowDown, 503"})
+    void aTableWhoseHistoryStorageWillNotShowIsNotedForTheWholeWarehouse(String error, int status) {
+        String list = takeAndDeleteANeighboursFile();
+        catalog.beforeRead = location -> {
+            if (location.equals(list)) {
+                throw new IllegalStateException(error, error.equals("denied") ? new AccessDeniedException(list) : null);
+            }
+        };
+        registerAsCopy();
+
+        assertThat(catalog.send(Operation.UNREGISTER_TABLE, "copy", "").status())
+                .isEqualTo(status);
+        assertThat(noticesCover("/other")).isEqualTo(status == 200);
+    }
+
+    /** Returns the list of the snapshot that added it. */
+    private String takeAndDeleteANeighboursFile() {
         String file = catalog.warehouse + "/data/own.parquet";
         catalog.io.addFile(file, new byte[100]);
         catalog.create("stays", shared).newFastAppend().appendFile(at(file)).commit();
         Table table = catalog.create("t", Map.of());
         table.newFastAppend().appendFile(at(file)).commit();
+        String list = table.currentSnapshot().manifestListLocation();
         table.newDelete().deleteFile(file).commit();
-        for (int i = 0; i < 1001; i++) {
-            String append = TestCatalog.appendOf(table.spec(), Lake.file(table)).toString();
-            assertThat(catalog.send(Operation.APPEND, "t", append).status()).isEqualTo(200);
-        }
+        return list;
+    }
+
+    private void registerAsCopy() {
         String last = catalog.load("t").metadataFileLocation();
         catalog.send(Operation.DROP_TABLE, "t", "");
         register(last);
+    }
 
-        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "copy", ""));
-
+    private boolean noticesCover(String path) {
         Warehouse warehouse =
                 new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Runnable::run), () -> false);
-        assertThat(new Departures(catalog.ledger, warehouse).mayConcern("other", List.of(catalog.warehouse + "/data")))
-                .isTrue();
+        return new Departures(catalog.ledger, warehouse).mayConcern("other", List.of(catalog.warehouse + path));
     }
 
     /** Iceberg's libraries would list the files as deleted, and so go on naming them. */

@@ -3,14 +3,10 @@ package io.waybill.catalog;
 import static io.waybill.catalog.TestCatalog.appendOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.reflect.Reflection;
 import io.waybill.ledger.BackupHolds;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
@@ -114,7 +110,7 @@ class FilesOfABackupTest {
         String list = catalog.load("t").currentSnapshot().manifestListLocation();
         catalog.append("t");
         if (lost) {
-            unregisterAfterTheBackup();
+            catalog.unregisterAfterTheBackup("t");
         } else {
             catalog.send(Operation.DROP_TABLE, "t", "");
         }
@@ -169,7 +165,7 @@ class FilesOfABackupTest {
                 .commit();
         catalog.create("t", Map.of()).newFastAppend().appendFile(file).commit();
         if (lost) {
-            unregisterAfterTheBackup();
+            catalog.unregisterAfterTheBackup("t");
             catalog.send(Operation.DROP_TABLE, "t", ""); // The backup never had it.
             sweepAfter(Duration.ofHours(30));
         } else {
@@ -191,7 +187,7 @@ class FilesOfABackupTest {
         catalog.append("t");
         String list = catalog.load("t").currentSnapshot().manifestListLocation();
         catalog.append("t");
-        unregisterAfterTheBackup();
+        catalog.unregisterAfterTheBackup("t");
         sweepAfter(Duration.ofMinutes(1));
         catalog.advance(Duration.ofHours(2));
 
@@ -212,7 +208,7 @@ class FilesOfABackupTest {
         catalog.append("t");
         String list = catalog.load("t").currentSnapshot().manifestListLocation();
         catalog.append("t");
-        unregisterAfterTheBackup();
+        catalog.unregisterAfterTheBackup("t");
         catalog.owner = catalog.newNode(catalog.asRestored());
 
         TestCatalog.metadata(catalog.send(Operation.REGISTER_TABLE, "", register));
@@ -239,15 +235,6 @@ class FilesOfABackupTest {
 
         assertThat(TestCatalog.text(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of())))
                 .doesNotContain(list);
-    }
-
-    private void unregisterAfterTheBackup() {
-        Ledger forgetful = Reflection.newProxy(
-                Ledger.class,
-                (_, method, arguments) -> method.getName().equals("propose")
-                        ? CompletableFuture.failedFuture(new UnavailableException("As if after the backup"))
-                        : method.invoke(catalog.ledger, arguments));
-        catalog.newNode(forgetful).handle(catalog.request(Operation.UNREGISTER_TABLE, "t", ""));
     }
 
     private void forget(Table table, DataFile file) {

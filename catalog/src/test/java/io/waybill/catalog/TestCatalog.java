@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.Keys;
 import io.waybill.tables.state.MetadataFiles;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -148,6 +150,16 @@ final class TestCatalog {
                 Ledger.class,
                 (_, method, arguments) ->
                         method.getName().equals("restoredAtMillis") ? now : method.invoke(ledger, arguments));
+    }
+
+    /** Leaves what a restore keeps of a later unregister: its notices, and none of its rows. */
+    void unregisterAfterTheBackup(String name) {
+        Ledger forgetful = Reflection.newProxy(
+                Ledger.class,
+                (_, method, arguments) -> method.getName().equals("propose")
+                        ? CompletableFuture.failedFuture(new UnavailableException("As if after the backup"))
+                        : method.invoke(ledger, arguments));
+        newNode(forgetful).handle(request(Operation.UNREGISTER_TABLE, name, ""));
     }
 
     /** A node with nothing cached takes the owner's place. */

@@ -7,13 +7,17 @@ import com.google.common.hash.Hashing;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.MetadataJson;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A restore would forget that an unregistered table lives on elsewhere. So each departure is first noted in the
@@ -25,12 +29,15 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
     private static final int MAX_DIRECTORIES = 1000;
 
     private static final CharMatcher SLASH = CharMatcher.is('/');
+    private static final Logger LOG = LoggerFactory.getLogger(Departures.class);
 
     /** Returns the table's directories, which the notices now cover. */
     public List<String> note(long tableId, String uuid) {
-        Parallel.await(ledger.sync());
+        boolean surveyed = survey(tableId);
         List<String> covered = Footprint.directories(ledger.rows(), tableId);
-        List<String> directories = covered;
+        List<String> directories = surveyed
+                ? covered
+                : Stream.concat(covered.stream(), warehouse.roots().stream()).toList();
         while (directories.size() > MAX_DIRECTORIES) {
             int deepest = directories.stream().mapToInt(SLASH::countIn).max().orElseThrow();
             directories = directories.stream()
@@ -53,6 +60,23 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
         }
         Parallel.await(uploads.written());
         return covered;
+    }
+
+    /** Returns false if storage will not show all its files, which must not keep a table from leaving. */
+    private boolean survey(long tableId) {
+        try {
+            Footprints.surveyNow(tableId, ledger, warehouse);
+            return true;
+        } catch (StorageException e) {
+            if (!e.isArchived() && !e.wasDenied()) {
+                throw e;
+            }
+            LOG.warn(
+                    "Table {} is noted as leaving with files anywhere, so after a restore the catalog deletes none: {}",
+                    tableId,
+                    MetadataJson.quote(String.valueOf(e.getMessage())));
+            return false;
+        }
     }
 
     /** Whether a table may ever have left with this UUID, or with files in these directories. */

@@ -79,16 +79,7 @@ public final class Footprints {
     public static boolean survey(Ledger ledger, Warehouse warehouse, Duration time) {
         long deadline = ledger.now() + time.toMillis();
         while (ledger.now() < deadline) {
-            Parallel.await(ledger.sync());
-            if (!Arrays.equals(ledger.rows().get(COMPLETE), EDITION)) {
-                enter(Uuids.allTables(ledger.rows()), ledger);
-            } else if (ledger.rows().get(EVERY_LIST) == null) {
-                enter(
-                        Uuids.allTables(ledger.rows()).stream()
-                                .filter(id -> Footprint.hasAdopted(ledger.rows(), id))
-                                .toList(),
-                        ledger);
-            }
+            markUnsurveyed(ledger);
             List<Long> tables = List.copyOf(Footprint.unknown(ledger.rows(), TABLES_AT_ONCE - 1));
             if (tables.isEmpty()) {
                 return true;
@@ -96,6 +87,29 @@ public final class Footprints {
             warehouse.parallel().forEach(tables, tableId -> survey(tableId, ledger, warehouse));
         }
         return false;
+    }
+
+    /** Returns once this node's rows have where one table's files are, as far as the catalog can read that. */
+    static void surveyNow(long tableId, Ledger ledger, Warehouse warehouse) {
+        markUnsurveyed(ledger);
+        if (ledger.rows().get(Footprint.unknownKey(tableId)) != null) {
+            survey(tableId, ledger, warehouse);
+            Parallel.await(ledger.sync());
+        }
+    }
+
+    /** Marks the tables that an earlier release left out, or read in part. */
+    private static void markUnsurveyed(Ledger ledger) {
+        Parallel.await(ledger.sync());
+        if (!Arrays.equals(ledger.rows().get(COMPLETE), EDITION)) {
+            enter(Uuids.allTables(ledger.rows()), ledger);
+        } else if (ledger.rows().get(EVERY_LIST) == null) {
+            enter(
+                    Uuids.allTables(ledger.rows()).stream()
+                            .filter(id -> Footprint.hasAdopted(ledger.rows(), id))
+                            .toList(),
+                    ledger);
+        }
     }
 
     private static void survey(long tableId, Ledger ledger, Warehouse warehouse) {

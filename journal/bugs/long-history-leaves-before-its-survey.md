@@ -1,0 +1,13 @@
+# A table that left before its survey was not covered by its notices
+
+- **Found by** the tester `t4-files`, a model.
+- **Showed:** a table of over 1,000 snapshots was registered and unregistered at once. After a restore, the purge of another table deleted a file of its first snapshot.
+- **Cause:** `Departures.note` wrote notices for the known directories, though the survey that finds the rest had yet to run.
+  The same held right after an upgrade, and where storage had refused a list.
+- **Fix:** the unregister surveys the table itself. If a list or manifest is archived or denied, it notes the whole warehouse. Other failures get 503.
+  A 503 until the background has surveyed it would have kept a table with an archived list from ever leaving.
+- **Test:** `DepartedTablesTest.theNoticesCoverALongHistoryThatLeavesBeforeItIsRead`, `andATableThatLeavesRightAfterAnUpgrade`,
+  `aTableWhoseHistoryStorageWillNotShowIsNotedForTheWholeWarehouse`.
+- **Cost:** such an unregister takes as long as reading the history. After a notice for the whole warehouse, a restored cluster deletes no file.
+- **Not covered:** an encrypted table is noted only for its known directories. By reading, `Footprint.departure` also keeps only those
+  of a table that could not be surveyed, so a cluster that was never restored protects no others once the table is erased.
