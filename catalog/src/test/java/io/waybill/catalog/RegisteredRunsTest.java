@@ -10,7 +10,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that is registered again has the runs that its metadata file does not show. */
 class RegisteredRunsTest extends OnOneTable {
@@ -101,40 +100,161 @@ class RegisteredRunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A register inherits runs only for the newest 16 snapshots that have outlived their parents")
     void anIdleBranchsLastRunThoughManyNewerTagsHaveOutlivedTheirParents() {
-        land(Prepared.append(table, file(table)));
-        long first = lands(1, "audit");
-        table.newFastAppend().appendFile(file(table)).toBranch("audit").commit();
-        expire(first);
-        for (int day = 0; day < 17; day++) {
-            long parent = land(Prepared.append(table, file(table))).snapshot().snapshotId();
-            long tagged = land(Prepared.append(table, file(table))).snapshot().snapshotId();
-            table.manageSnapshots().createTag("day" + day, tagged).commit();
-            expire(parent);
-        }
-        assertThat(run(1, "audit").headers()).containsEntry(Headers.SNAPSHOT_ID, "" + first);
+        long first = expiredRunOnAudit();
+        tagManyDays(false);
+        isDone(run(1, "audit"), first);
         registerAgain();
 
-        assertThat(run(1, "audit").headers()).doesNotContainEntry(Headers.REPLAYED, "false");
+        isDone(run(1, "audit"), first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOldTagsRunIsRefusedOnABranchThatStartsThere(boolean eachOnItsOwnFork) {
+        expiredRunOnAudit();
+        table.manageSnapshots()
+                .createTag("old", table.snapshot("audit").snapshotId())
+                .removeBranch("audit")
+                .commit();
+        tagManyDays(eachOnItsOwnFork);
+        registerAgain();
+        table.refresh();
+        table.manageSnapshots()
+                .createBranch("again", table.snapshot("old").snapshotId())
+                .commit();
+
+        assertThat(run(1, "again").status()).isEqualTo(422);
+        lands(2, "again");
     }
 
     @Test
-    @ExpectedToFail("A register reads only the latest landings, and none leads back to a run that was inherited")
+    void manyOldTagsDoNotKeepALaterRunFromLandingAgain() {
+        principal = "ana";
+        lands(1, "main");
+        tagManyDays(false);
+        long before = table.currentSnapshot().snapshotId();
+        long second = lands(2, "main");
+        table.manageSnapshots().rollbackTo(before).commit();
+        expire(second);
+        registerAgain();
+
+        lands(2, "main");
+    }
+
+    @Test
     void aRunThatAnEarlierRegisterInheritedFromATableThatIsNowErased() {
         long first = lands(1, "main");
         land(Prepared.append(table, file(table)));
         lands(2, "audit");
         expire(first);
+        registerAndErase();
+        isDone(run(1, "main"), first);
+        registerAgain();
+
+        isDone(run(1, "main"), first);
+        lands(2, "main");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ana"})
+    void alsoIfThatKnewOnlyItsNumber(String sender) {
+        principal = sender;
+        forgottenRunOnMain();
+        registerAndErase();
+        registerAndErase();
+        registerAgain();
+
+        assertThat(run(1, "main").status()).isEqualTo(422);
+        lands(3, "main");
+    }
+
+    @Test
+    void andItStaysRefusedOnceItHasLandedInAHistoryOfItsOwn() {
+        forgottenRunOnMain();
+        registerAndErase();
+        table.refresh();
+        table.manageSnapshots().createBranch("old").commit();
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [{"action": "remove-snapshot-ref", "ref-name": "main"}]}"""));
+        lands(1, "main");
+
+        assertThat(run(1, "old").status()).isEqualTo(422);
+    }
+
+    @Test
+    void aRunBehindASnapshotThatTheRegisterDropsForItsMissingList() {
+        long first = lands(1, "main");
+        land(Prepared.append(table, file(table)));
+        String list = table.currentSnapshot().manifestListLocation();
+        land(Prepared.append(table, file(table)));
+        expire(first);
+        catalog.io.deleteFile(list);
+        registerAgain();
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(1);
+
+        isDone(run(1, "main"), first);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ana"})
+    void aBranchsExpiredRunIsRefusedThoughTheFileShowsItOnAnotherBranch(String sender) {
+        principal = sender;
+        land(Prepared.append(table, file(table)));
+        long first = lands(1, "audit");
+        long second = lands(2, "audit");
+        table.newFastAppend().appendFile(file(table)).toBranch("audit").commit();
+        lands(1, "main");
+        expire(first);
+        expire(second);
+        isDone(run(1, "audit"), first);
+        registerAgain();
+
+        assertThat(run(1, "audit").status()).isEqualTo(422);
+    }
+
+    private long expiredRunOnAudit() {
+        land(Prepared.append(table, file(table)));
+        long first = lands(1, "audit");
+        table.newFastAppend().appendFile(file(table)).toBranch("audit").commit();
+        expire(first);
+        return first;
+    }
+
+    /** No record of run 1 is left, and no snapshot names its writer. */
+    private void forgottenRunOnMain() {
+        long first = lands(1, "main");
+        long other = land(Prepared.append(table, file(table))).snapshot().snapshotId();
+        long second = lands(2, "main");
+        table.manageSnapshots().setCurrentSnapshot(other).commit();
+        expire(first);
+        expire(second);
+        catalog.advance(Duration.ofHours(30));
+    }
+
+    private void tagManyDays(boolean eachOnItsOwnFork) {
+        long base = land(Prepared.append(table, file(table))).snapshot().snapshotId();
+        for (int day = 0; day < 40; day++) {
+            long parent = land(Prepared.append(table, file(table))).snapshot().snapshotId();
+            long tagged = land(Prepared.append(table, file(table))).snapshot().snapshotId();
+            table.manageSnapshots().createTag("day" + day, tagged).commit();
+            if (eachOnItsOwnFork) {
+                table.manageSnapshots().rollbackTo(base).commit();
+            }
+            expire(parent);
+        }
+    }
+
+    private void registerAndErase() {
         registerAgain();
         for (int day = 0; day < 2; day++) {
             catalog.advance(Duration.ofHours(26));
             catalog.owner.sweep(_ -> true);
         }
-        assertThat(run(1, "main").headers()).containsEntry(Headers.SNAPSHOT_ID, "" + first);
-        registerAgain();
+    }
 
-        assertThat(run(1, "main").headers()).doesNotContainEntry(Headers.REPLAYED, "false");
+    private static void isDone(Reply reply, long snapshotId) {
+        assertThat(reply.headers()).as(TestCatalog.text(reply)).containsEntry(Headers.SNAPSHOT_ID, "" + snapshotId);
     }
 
     private Reply run(int number, String branch) {

@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
+import io.waybill.tables.state.InheritedRuns;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Origin;
@@ -13,6 +14,7 @@ import io.waybill.tables.state.Run;
 import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,7 +22,6 @@ import org.apache.iceberg.SnapshotRef;
 
 /** The runs of a registered table that {@link Import} has not recorded. */
 public final class RegisteredRuns {
-    private static final int MAX_STARTS = 16;
     private static final int MAX_RUNS_PER_SERIES = 1000;
 
     private RegisteredRuns() {}
@@ -28,20 +29,31 @@ public final class RegisteredRuns {
     /** A metadata file has no trace of expired runs, but the table that wrote it has, until it is erased. */
     public static void inherit(Draft registered, Lineage original, Rows rows) {
         Lineage table = registered.lineage();
+        List<Long> snapshots = new ArrayList<>();
         List<Long> starts = new ArrayList<>();
         registered.list(ListKind.SNAPSHOTS).stream().map(SnapshotInfo::of).forEach(snapshot -> {
-            if (snapshot.parentId() != null && table.landed(snapshot.parentId()) == null) {
+            snapshots.add(snapshot.id());
+            if (snapshot.parentId() != null && !table.retains(snapshot.parentId())) {
                 starts.add(snapshot.id());
             }
             if (Repeats.sourceIdIn(snapshot.summary()) != null || passedForAHalf(table, snapshot)) {
                 inheritOrigin(table, original, snapshot.id());
             }
         });
-        new Runs(table)
-                .inherit(
-                        original,
-                        rows,
-                        starts.reversed().stream().limit(MAX_STARTS).toList());
+        if (!starts.isEmpty()) {
+            InheritedRuns runs = new InheritedRuns(table, original);
+            runs.take(branchesFirst(starts.reversed(), table), rows);
+            snapshots.forEach(runs::heedOtherLandings);
+        }
+    }
+
+    /** Reruns go to main and the other branches, and seldom to what only a tag has. */
+    private static List<Long> branchesFirst(List<Long> snapshots, Lineage table) {
+        return snapshots.stream()
+                .sorted(Comparator.comparing(
+                        id -> Origin.of(table, id).branch(),
+                        Comparator.nullsLast(Comparator.comparing(branch -> !SnapshotRef.MAIN_BRANCH.equals(branch)))))
+                .toList();
     }
 
     private static boolean passedForAHalf(Lineage table, SnapshotInfo snapshot) {

@@ -6,6 +6,7 @@ import io.waybill.ledger.Unpacker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -39,6 +40,10 @@ record NumberSpans(List<Range<Long>> spans) {
 
     boolean contains(long number) {
         return spans.stream().anyMatch(span -> span.contains(number));
+    }
+
+    OptionalLong highest() {
+        return spans.stream().mapToLong(Range::upperEndpoint).max();
     }
 
     NumberSpans plus(NumberSpans other) {

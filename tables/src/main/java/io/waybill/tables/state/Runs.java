@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
-import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.state.Ancestry.Answer;
@@ -33,7 +32,7 @@ public final class Runs {
     private static final int MAX_LINES = 16;
     private static final int MAX_FLINK_COMMITS = 8;
     private static final int MAX_STEPS_BACK = 10_000;
-    private static final long NONE = -1;
+    static final long NONE = -1;
 
     private final Lineage table;
     private final Overlay rows;
@@ -138,7 +137,7 @@ public final class Runs {
                 .orElse(null);
         Landing landing =
                 new Landing(run.number(), onLine == null ? NONE : onLine.number, landed.place(), landed.receipt());
-        boolean knowsAll = !run.rises() || isAbove(run, latest) || hasWholeRecord(run) || !mayBeForgotten(run, latest);
+        boolean knowsAll = !run.rises() || !mayBeForgotten(run, latest) || hasWholeRecord(run);
         write(
                 key(run),
                 Stream.concat(
@@ -167,30 +166,45 @@ public final class Runs {
         return !latest(run).isEmpty();
     }
 
-    /**
-     * Takes over, from a table of which this one is a copy, how far each writer and query had come in the history that has expired.
-     *
-     * @param starts snapshots whose parents this table lacks. A run counts as landed in each that descended from it
-     */
-    public void inherit(Lineage original, Rows stored, List<Long> starts) {
-        Runs theirs = new Runs(original);
-        RowKind.LATEST_RUNS.forEach(stored, original.tableId(), (name, row) -> {
-            Run series = Run.readSeries(name);
-            List<Landing> latest = series.rises() ? read(row) : List.of();
-            for (long start : starts) {
-                long highest = latest.stream()
-                        .mapToLong(last -> theirs.highestReached(start, last, series))
-                        .reduce(NONE, Math::max);
-                if (highest != NONE) {
-                    Run run = series.numbered(highest);
-                    inherit(run, theirs.receiptOf(run, start), start);
-                }
-            }
-        });
+    /** The highest number that a snapshot may have from the lines that are known, or {@link #NONE}. */
+    long highestReached(long snapshotId, Run series) {
+        return latest(series).stream()
+                .mapToLong(last -> highestReached(snapshotId, last, series))
+                .reduce(NONE, Math::max);
     }
 
-    /** @param theirs null if its record has lapsed */
-    private void inherit(Run run, @Nullable Receipt theirs, long start) {
+    /** The same from those that are not. */
+    long highestUnplaced(long snapshotId, Run series) {
+        long highest = unplaced(series).numbers().highest().orElse(NONE);
+        return mayBeUnplaced(series.numbered(highest), snapshotId) ? highest : NONE;
+    }
+
+    /** The highest number that may have landed anywhere, or {@link #NONE}. */
+    long highestEver(Run series) {
+        return latest(series).stream()
+                .mapToLong(Landing::number)
+                .reduce(unplaced(series).numbers().highest().orElse(NONE), Math::max);
+    }
+
+    /** Whether a run has surely landed only in snapshots that another table has too. */
+    boolean landedOnlyIn(Lineage other, Run run) {
+        return hasWholeRecord(run)
+                && recorded(run).stream().allMatch(landing -> other.retains(landing.receipt.snapshotId()));
+    }
+
+    /** Notes that a run's record may lack some of its landings. */
+    void distrust(Run run) {
+        if (hasWholeRecord(run)) {
+            write(key(run), recorded(run).stream().map(landing -> landing.with(NumberSpans.EMPTY, 1)));
+        }
+    }
+
+    /**
+     * Notes that a run counts as landed in a snapshot, whose expired history has it.
+     *
+     * @param theirs null if its record has lapsed
+     */
+    void inherit(Run run, @Nullable Receipt theirs, long start) {
         if (receiptOf(run, start) != null || receiptOf(run.of(""), start) != null) {
             return;
         }
