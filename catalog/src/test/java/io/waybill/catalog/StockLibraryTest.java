@@ -33,7 +33,6 @@ class StockLibraryTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The expiry deletes the first append's manifest list, which the catalog requires: 400")
     void aTransactionThatExpiresItsOwnSnapshotLands() {
         table.newAppend().appendFile(file(table)).commit();
         Transaction transaction = table.newTransaction();

@@ -152,7 +152,7 @@ record Delta(
     }
 
     /** A manifest that a client keeps from a lost attempt spells out the ids which its files had in that attempt, or none. */
-    private static boolean restatesRowIds(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
+    static boolean restatesRowIds(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
         SetMultimap<String, Long> ids = HashMultimap.create();
         before.stream()
                 .filter(file -> file.effectiveFirstRowId() >= 0)
@@ -163,7 +163,7 @@ record Delta(
                         && !ids.containsEntry(file.identity(), file.effectiveFirstRowId()));
     }
 
-    private static boolean renumbers(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
+    static boolean renumbers(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
         SetMultimap<String, Long> numbers = HashMultimap.create(before.size(), 1);
         before.forEach(file -> numbers.put(file.identity(), file.effectiveSequenceNumber()));
         return after.stream()
@@ -234,7 +234,7 @@ record Delta(
         }
     }
 
-    private static long announcedRemovals(SnapshotInfo snapshot) {
+    static long announcedRemovals(SnapshotInfo snapshot) {
         return requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L)
                 + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
     }
@@ -266,13 +266,17 @@ record Delta(
             throw Refusal.badRequest(
                     "Snapshot " + snapshot.id() + " claims to add data files, but its manifests add none");
         }
+        requireEachListedOnce(snapshot, list);
+    }
+
+    static void requireEachListedOnce(SnapshotInfo snapshot, List<Manifest> list) {
         if (paths(list).size() < list.size()) {
             throw Refusal.alreadyCommitted("Snapshot " + snapshot.id() + " lists a manifest twice", null);
         }
     }
 
     /** The catalog deletes its own files with the snapshots that it wrote them for, so only a parent may hand them on. */
-    private static void requireNoneBorrowed(SnapshotInfo snapshot, List<Contents> created) {
+    static void requireNoneBorrowed(SnapshotInfo snapshot, List<Contents> created) {
         Stream.concat(
                         Stream.of(snapshot.manifestList()),
                         created.stream().map(it -> it.manifest().path()))
@@ -289,15 +293,15 @@ record Delta(
                 .formatted(snapshot.id(), file.path()));
     }
 
-    private static long liveFiles(List<Manifest> list) {
+    static long liveFiles(List<Manifest> list) {
         return list.stream().mapToLong(Manifest::liveFiles).sum();
     }
 
-    private static List<FileEntry> except(List<FileEntry> files, Set<String> identities) {
+    static List<FileEntry> except(List<FileEntry> files, Set<String> identities) {
         return filter(files, file -> !identities.contains(file.identity()));
     }
 
-    private static List<FileEntry> filter(List<FileEntry> files, Predicate<FileEntry> test) {
+    static List<FileEntry> filter(List<FileEntry> files, Predicate<FileEntry> test) {
         return files.stream().filter(test).toList();
     }
 }

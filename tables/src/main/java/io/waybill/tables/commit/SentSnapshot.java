@@ -3,6 +3,7 @@ package io.waybill.tables.commit;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
@@ -21,6 +22,7 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,11 +33,14 @@ import org.jspecify.annotations.Nullable;
 /** A snapshot that a writer built and sent in a standard commit. */
 final class SentSnapshot {
     private final SnapshotInfo sent;
+    private final @Nullable SentSnapshot previous;
+    private final Set<Long> expiring;
     private final Snapshots snapshots;
     private final Manifests manifests;
     private final SentFiles files;
     private final Once<AvroFile> listFile;
     private final Once<List<Manifest>> list;
+    private final Once<Boolean> lacksList;
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
@@ -43,19 +48,34 @@ final class SentSnapshot {
     /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
     private boolean missesDeletes;
 
+    /** Whether it was inspected as a {@link Survivor}. */
+    private boolean survives;
+
     SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
-        this(sent, false, snapshots);
+        this(sent, null, Set.of(), false, snapshots);
     }
 
-    /** @param isTransient whether its writer may delete its list and manifests though it lands */
-    SentSnapshot(SnapshotInfo sent, boolean isTransient, Snapshots snapshots) {
+    /**
+     * @param previous its parent, if that comes before it in the request
+     * @param expiring the snapshots that the request removes
+     * @param isTransient whether its writer may delete its list and manifests though it lands, so that they must be copied
+     */
+    SentSnapshot(
+            SnapshotInfo sent,
+            @Nullable SentSnapshot previous,
+            Set<Long> expiring,
+            boolean isTransient,
+            Snapshots snapshots) {
         this.sent = sent;
+        this.previous = previous;
+        this.expiring = isTransient ? Set.of() : expiring;
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.files = new SentFiles(manifests, isTransient);
         this.listFile = new Once<>(
                 () -> AvroFile.open(sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
         this.list = new Once<>(() -> ManifestListReader.read(listFile.get()));
+        this.lacksList = new Once<>(() -> isMissing(sent.manifestList()));
     }
 
     SnapshotInfo sent() {
@@ -68,18 +88,46 @@ final class SentSnapshot {
 
     /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
     void prepare(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        manifests.parents().fetchDuring(table, parentInRequest == null ? sent.parentId() : null, list::get);
-        inspect(table, parentInRequest).check().forecast();
+        if (!isGone()) {
+            Long parentId = parentInRequest == null && !outlivesParent() ? sent.parentId() : null;
+            manifests.parents().fetchDuring(table, parentId, list::get);
+            inspect(table, parentInRequest).check().forecast();
+        }
+    }
+
+    /** Whether the request removes it, and its writer has deleted its list already. A {@link Survivor} answers for it. */
+    private boolean isGone() {
+        return sent.keyId() == null && expiring.contains(sent.id()) && lacksList.get();
+    }
+
+    private boolean isMissing(String file) {
+        return Refusal.orNone(() -> List.of(manifests.warehouse().exists(file))).contains(false);
+    }
+
+    private boolean outlivesParent() {
+        return sent.parentId() != null && expiring.contains(sent.parentId());
+    }
+
+    /** The unbroken line of its ancestors that are gone, oldest first, and then itself. */
+    private List<SentSnapshot> steps() {
+        List<SentSnapshot> steps = new ArrayList<>(List.of(this));
+        for (SentSnapshot step = previous; step != null && step.isGone(); step = step.previous) {
+            steps.add(step);
+        }
+        return steps.reversed();
     }
 
     /** Once for each parent: an attempt that lost may have built on a rival of the one that landed. */
     private Delta inspect(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        Object parent = parentInRequest != null ? parentInRequest.delta : Parents.receiptOf(table, sent.parentId());
+        List<SentSnapshot> steps = steps();
+        SentSnapshot baseInRequest = steps.size() == 1 ? parentInRequest : steps.getFirst().previous;
+        Long baseId = steps.getFirst().sent.parentId();
+        Object parent = baseInRequest != null ? baseInRequest.delta : Parents.receiptOf(table, baseId);
         if (delta == null || !Objects.equals(parent, comparedWith)) {
-            List<Manifest> parentList = parentList(table, parentInRequest);
+            Survivor.Base base = base(table, parentInRequest);
             comparedWith = parent;
-            missesDeletes = parentInRequest != null && parentInRequest.hidesDeletes();
-            delta = new Once<>(() -> Delta.inspect(sent, list.get(), parentList, files, manifests));
+            missesDeletes = baseInRequest != null && baseInRequest.hidesDeletes();
+            delta = new Once<>(() -> compare(steps, base));
         }
         if (missesDeletes && delta.get().rewritesRows()) {
             throw Refusal.badRequest(
@@ -93,10 +141,40 @@ final class SentSnapshot {
         return missesDeletes || !requireNonNull(delta).get().needed().files().isEmpty();
     }
 
-    private List<Manifest> parentList(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        return parentInRequest != null
-                ? parentInRequest.listFor(sent)
-                : Listed.manifestsOf(manifests.parents().get(table, sent.parentId()));
+    private Delta compare(List<SentSnapshot> steps, Survivor.Base base) {
+        survives = false;
+        List<Manifest> parentList = base.list();
+        if (steps.size() == 1 && parentList != null) {
+            try {
+                return Delta.inspect(sent, list.get(), parentList, files, manifests);
+            } catch (Refusal refusal) {
+                if (!outlivesParent()
+                        || !manifests.warehouse().parallel().map(Delta.without(parentList, list.get()), it -> isMissing(it.path())).contains(true)) {
+                    throw refusal;
+                }
+            }
+        }
+        survives = true;
+        return new Survivor(steps.stream().map(SentSnapshot::sent).toList(), manifests)
+                .inspect(list.get(), base, files);
+    }
+
+    /** Its parent, or that of the first of its {@link #steps}. */
+    private Survivor.Base base(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        SentSnapshot first = steps().getFirst();
+        SentSnapshot inRequest = first.equals(this) ? parentInRequest : first.previous;
+        if (inRequest != null) {
+            return new Survivor.Base(inRequest.listFor(sent), null);
+        }
+        try {
+            return new Survivor.Base(Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId())), null);
+        } catch (Refusal refusal) {
+            SnapshotInfo base = first.outlivesParent() ? table.snapshot(first.sent.parentId()) : null;
+            if (base == null || base.keyId() != null || !isMissing(base.manifestList())) {
+                throw refusal;
+            }
+            return new Survivor.Base(null, base);
+        }
     }
 
     private List<Manifest> listFor(SnapshotInfo child) {
@@ -106,23 +184,34 @@ final class SentSnapshot {
         return delta.get().list();
     }
 
-    /** The files that it says it adds and removes, which needs no parent. */
+    /** The files that it says it adds and removes, with those of its {@link #steps}. That needs no parent. */
     private Addition.Files declaredFiles() {
-        List<FileEntry> entries = files.readableEntries(Refusal.orNone(list).stream()
-                .filter(manifest -> manifest.snapshotId() == sent.id())
+        List<Manifest> listed = Refusal.orNone(list);
+        Set<Long> authors = listed.isEmpty()
+                ? Set.of()
+                : steps().stream().map(it -> it.sent.id()).collect(toSet());
+        List<FileEntry> entries = files.readableEntries(listed.stream()
+                .filter(manifest -> authors.contains(manifest.snapshotId()))
                 .toList());
         return new Addition.Files(
                 entries.stream()
-                        .filter(entry -> entry.wasAddedBy(sent.id()))
+                        .filter(entry -> isNew(entry, authors))
                         .map(FileEntry::identity)
                         .toList(),
                 Delta.identities(
                         entries.stream().filter(entry -> !entry.isLive()).toList()));
     }
 
-    /** Those of the files that it adds whose manifests have been read. */
-    Stream<String> knownFiles() {
-        return files.entriesRead().filter(entry -> entry.wasAddedBy(sent.id())).map(FileEntry::identity);
+    /** Those of the files that the request's snapshots add whose manifests it has read. */
+    Stream<String> knownFiles(Set<Long> request) {
+        return files.entriesRead().filter(entry -> isNew(entry, request)).map(FileEntry::identity);
+    }
+
+    /** Whether it adds a file, or hands it on from another of these snapshots. */
+    private boolean isNew(FileEntry entry, Set<Long> authors) {
+        return entry.snapshotId() == sent.id()
+                ? entry.wasAddedBy(sent.id())
+                : entry.isLive() && authors.contains(entry.snapshotId());
     }
 
     /** Whether another commit has taken its sequence number or row ids. */
@@ -133,19 +222,20 @@ final class SentSnapshot {
 
     /** Whether it says something untrue of its manifests or its parent's files, which a list made here puts right. */
     boolean hasStaleEntries(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        if (sent.keyId() != null) {
+        if (sent.keyId() != null || isGone()) {
             return false;
         }
         Delta read = inspect(table, parentInRequest);
         return files.areTransient()
-                || read.staleList()
+                || (read.staleList() && !survives)
                 || read.staleFiles()
                 || !read.check().corrections().isEmpty();
     }
 
-    /** Whether a manifest that it brings in is listed under this partition spec. An encrypted one may be. */
+    /** Whether a manifest that it brings in is listed under this partition spec. One that cannot be read may be. */
     boolean usesSpec(int specId) {
         return sent.keyId() != null
+                || isGone()
                 || list.get().stream().anyMatch(it -> it.snapshotId() == sent.id() && it.partitionSpecId() == specId);
     }
 
@@ -160,16 +250,19 @@ final class SentSnapshot {
                         .anyMatch(file -> file.wasAddedBy(sent.id()) && file.sortOrderId() == orderId);
     }
 
-    SnapshotInfo addUnchanged(Draft draft, @Nullable SentSnapshot parentInRequest, Uploads uploads) {
+    /** Adds it with its own numbers and manifests. */
+    void addUnchanged(Draft draft, int formatVersion, @Nullable SentSnapshot parentInRequest, Uploads uploads) {
         Integer schemaId = sent.schemaId();
         Definition table = draft.definition();
         if (schemaId != null && schemaId != table.metadata().currentSchemaId() && table.schema(schemaId) == null) {
             throw Refusal.conflict("The table has no schema %d, which snapshot %d uses".formatted(schemaId, sent.id()));
         }
-        if (sent.keyId() != null) {
-            // An encrypted manifest list cannot be looked into.
+        if (sent.keyId() != null || isGone()) {
+            // Neither manifest list can be looked into.
             var _ = draft.lineage().parent(sent.parentId());
-            var _ = manifests.warehouse().read(sent.manifestList());
+            if (sent.keyId() != null) {
+                var _ = manifests.warehouse().read(sent.manifestList());
+            }
             snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source(), Map.of()));
         } else {
             Delta read = inspect(draft.lineage(), parentInRequest);
@@ -178,10 +271,19 @@ final class SentSnapshot {
             WrittenSchema.requireList(listFile.get());
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
-            snapshots.admit(draft, sent, read.list(), files(read, contents));
+            Snapshots.Files changed = files(read, contents);
+            SnapshotInfo listed =
+                    read.staleList() ? snapshots.relist(draft, formatVersion, sent, read.list(), uploads) : sent;
+            snapshots.admit(draft, listed, read.list(), changed);
+            if (survives && !changed.added().isEmpty()) {
+                // Whatever its own operation is, an earlier step may have been a compaction.
+                FileGuard.noteRewritten(
+                        draft,
+                        sent.id(),
+                        new FileGuard.Rewrite(Set.copyOf(changed.added()), changed.removed(), Map.of()));
+            }
             snapshots.retire(draft, sent, read.dropped());
         }
-        return sent;
     }
 
     /** Adds it with fresh numbers under a parent: its own, or one that descends from its own. */
@@ -196,7 +298,10 @@ final class SentSnapshot {
         if (rebased) {
             RebaseRules.requireSchema(draft.definition(), sent.schemaId());
         }
-        Delta read = inspect(table, parentInRequest);
+        Delta read = isGone() ? null : inspect(table, parentInRequest);
+        if (read == null || survives) {
+            throw Survivor.cannotBeRemade(sent);
+        }
         Map<String, Long> sizes = read.check().corrections();
         read.check().guard(uploads, sizes);
         requireReadable(read, draft.definition());
@@ -228,19 +333,20 @@ final class SentSnapshot {
     /** Before it is added, which may copy or quote them. Only its parent may hand on a manifest from outside. */
     void requireManifestsIn(Territory territory, Lineage table, @Nullable SentSnapshot parentInRequest) {
         territory.require(sent.manifestList());
-        List<Manifest> outside = sent.keyId() != null
+        List<Manifest> outside = sent.keyId() != null || isGone()
                 ? List.of()
                 : list.get().stream()
                         .filter(it -> !territory.contains(it.path()))
                         .toList();
         if (!outside.isEmpty()) {
-            Delta.without(outside, parentList(table, parentInRequest)).forEach(it -> territory.require(it.path()));
+            List<Manifest> parentList = requireNonNullElse(base(table, parentInRequest).list(), List.of());
+            Delta.without(outside, parentList).forEach(it -> territory.require(it.path()));
         }
     }
 
     /** The files that its new manifests name. One that cannot be inspected is refused as it is added. */
     void requireFilesIn(Territory territory, Draft draft, @Nullable SentSnapshot parentInRequest) {
-        if (sent.keyId() == null) {
+        if (sent.keyId() == null && !isGone()) {
             Refusal.orNone(() -> List.of(inspect(draft.lineage(), parentInRequest)))
                     .forEach(read -> read.requireFilesIn(territory, KnownDirectories.before(draft), manifests));
         }
@@ -250,6 +356,7 @@ final class SentSnapshot {
     private void requireReadable(Delta read, Definition table) {
         read.requireSpecsIn(table);
         Warehouse.requireUnambiguous(sent.manifestList());
+        Map<Long, SentSnapshot> authors = steps().stream().collect(toMap(it -> it.sent.id(), it -> it));
         for (SentFiles.Contents own : read.created()) {
             Manifest manifest = own.manifest();
             Warehouse.requireUnambiguous(manifest.path());
@@ -263,8 +370,8 @@ final class SentSnapshot {
                             "The entry for %s in %s has a status, content or file format that readers reject there"
                                     .formatted(entry.path(), manifest.path()));
                 }
-                if (entry.wasAddedBy(sent.id())) {
-                    requireAddable(entry, table.formatVersion());
+                if (isNew(entry, authors.keySet())) {
+                    requireNonNull(authors.get(entry.snapshotId())).requireAddable(entry, table.formatVersion());
                 }
             }
         }

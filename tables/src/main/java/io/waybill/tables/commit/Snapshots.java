@@ -131,6 +131,23 @@ public final class Snapshots {
         return snapshot;
     }
 
+    /** The sent snapshot with a list that is written here, and otherwise unchanged. */
+    SnapshotInfo relist(Draft draft, int formatVersion, SnapshotInfo sent, List<Manifest> list, Uploads uploads) {
+        SnapshotInfo snapshot = new SnapshotInfo(
+                sent.id(),
+                sent.parentId(),
+                sent.sequenceNumber(),
+                sent.timestampMillis(),
+                sent.summary(),
+                manifests.newLocation(draft.definition(), "snap"),
+                sent.schemaId(),
+                sent.firstRowId(),
+                sent.addedRows(),
+                null);
+        uploads.put(snapshot.manifestList(), () -> ManifestListWriter.write(formatVersion, snapshot, list));
+        return snapshot;
+    }
+
     /** Notes the manifests of its parent that a snapshot does without. */
     void retire(Draft draft, SnapshotInfo snapshot, List<Manifest> dropped) {
         dropped.forEach(manifests::forget);

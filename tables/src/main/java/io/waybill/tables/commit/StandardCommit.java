@@ -69,12 +69,18 @@ public final class StandardCommit implements Change {
             warehouse.requireDataFiles(Updates.statisticsFiles(updates));
             return true;
         });
+        Set<Long> expiring = new HashSet<>();
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.RemoveSnapshots remove) {
+                expiring.addAll(remove.snapshotIds());
+            }
+        }
+        boolean isTransient = sender.deletesCreate() && createsTable();
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
                 SnapshotInfo snapshot = SnapshotInfo.of(add.snapshot());
-                if (sent.put(
-                                snapshot.id(),
-                                new SentSnapshot(snapshot, sender.deletesCreate() && createsTable(), snapshots))
+                SentSnapshot previous = sent.get(snapshot.parentId());
+                if (sent.put(snapshot.id(), new SentSnapshot(snapshot, previous, expiring, isTransient, snapshots))
                         != null) {
                     throw Refusal.alreadyCommitted("The commit adds snapshot " + snapshot.id() + " twice", null);
                 }
@@ -139,7 +145,7 @@ public final class StandardCommit implements Change {
 
     @Override
     public Stream<String> knownFiles() {
-        return sent.values().stream().flatMap(SentSnapshot::knownFiles);
+        return sent.values().stream().flatMap(snapshot -> snapshot.knownFiles(sent.keySet()));
     }
 
     @Override
@@ -328,7 +334,7 @@ public final class StandardCommit implements Change {
             }
             boolean inTime = !follows && !snapshot.hasStaleNumbers(draft, formatVersion);
             if (inTime && !snapshot.hasStaleEntries(draft.lineage(), inRequest)) {
-                snapshot.addUnchanged(draft, inRequest, uploads);
+                snapshot.addUnchanged(draft, formatVersion, inRequest, uploads);
             } else if (inTime) {
                 // Only its list is made again. It keeps its sequence number, even one that skips ahead.
                 draft.raiseCounters(Math.max(0, info.sequenceNumber() - 1), 0);
