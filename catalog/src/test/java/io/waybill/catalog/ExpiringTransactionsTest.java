@@ -282,7 +282,8 @@ class ExpiringTransactionsTest extends OnOneTable {
         }
         Caller caller =
                 catalog.caller("writer", catalog.newKey(), null).with(new Clearance(List.of(), true, null, true, null));
-        return catalog.owner.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), steps.request().toString(), caller));
+        return catalog.owner.handle(catalog.request(
+                Operation.COMMIT_TABLE, NAME.name(), steps.request().toString(), caller));
     }
 
     private List<Manifest> listOf(Snapshot snapshot) throws IOException {

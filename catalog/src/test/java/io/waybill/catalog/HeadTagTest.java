@@ -19,6 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HeadTagTest extends OnOneTable {
     private static final String OLD = "1.9.2";
     private static final String TAG = "waybill-head";
+    private static final String NOTHING = "{\"requirements\": [], \"updates\": []}";
 
     private long first;
 
@@ -92,9 +93,22 @@ class HeadTagTest extends OnOneTable {
     @Test
     @ExpectedToFail("It sends a commit without updates, which changes nothing")
     void andOneThatRemovesNothing() {
-        send(OLD, "{\"requirements\": [], \"updates\": []}");
+        send(OLD, NOTHING);
 
         assertTagIsAtHead();
+    }
+
+    /** It would fail the transactions that others have open. */
+    @Test
+    void noOtherEmptyCommitMakesAVersion() {
+        String before = catalog.load(NAME.name()).metadataFileLocation();
+        send("1.10.0", NOTHING);
+        assertThat(catalog.load(NAME.name()).metadataFileLocation()).isEqualTo(before);
+
+        expire(OLD);
+        String tagged = catalog.load(NAME.name()).metadataFileLocation();
+        send(OLD, NOTHING);
+        assertThat(catalog.load(NAME.name()).metadataFileLocation()).isEqualTo(tagged);
     }
 
     @Test
@@ -148,7 +162,6 @@ class HeadTagTest extends OnOneTable {
 
     /** A REPLACE TABLE without rows removes main. */
     @Test
-    @ExpectedToFail("The tag goes with the last ref, and nothing remembers that the table had it")
     void itComesBackWithMain() {
         expire(OLD);
         assertTagIsAtHead();
@@ -162,6 +175,19 @@ class HeadTagTest extends OnOneTable {
     @Test
     void aUserCanRemoveIt() {
         expire(OLD);
+
+        removeRef(TAG);
+        append();
+
+        assertThat(table.refs()).containsOnlyKeys(SnapshotRef.MAIN_BRANCH);
+    }
+
+    @Test
+    void aUserCanRemoveItOnceItHasComeBack() {
+        expire(OLD);
+        removeRef(SnapshotRef.MAIN_BRANCH);
+        append();
+        assertTagIsAtHead();
 
         removeRef(TAG);
         append();

@@ -149,7 +149,11 @@ final class SentSnapshot {
                 return Delta.inspect(sent, list.get(), parentList, files, manifests);
             } catch (Refusal refusal) {
                 if (!outlivesParent()
-                        || !manifests.warehouse().parallel().map(Delta.without(parentList, list.get()), it -> isMissing(it.path())).contains(true)) {
+                        || !manifests
+                                .warehouse()
+                                .parallel()
+                                .map(Delta.without(parentList, list.get()), it -> isMissing(it.path()))
+                                .contains(true)) {
                     throw refusal;
                 }
             }
@@ -339,7 +343,8 @@ final class SentSnapshot {
                         .filter(it -> !territory.contains(it.path()))
                         .toList();
         if (!outside.isEmpty()) {
-            List<Manifest> parentList = requireNonNullElse(base(table, parentInRequest).list(), List.of());
+            List<Manifest> parentList =
+                    requireNonNullElse(base(table, parentInRequest).list(), List.of());
             Delta.without(outside, parentList).forEach(it -> territory.require(it.path()));
         }
     }

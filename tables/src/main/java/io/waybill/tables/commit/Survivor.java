@@ -51,8 +51,10 @@ final class Survivor {
                 .filter(i -> !contents.get(i).isEmpty())
                 .mapToObj(missing::get)
                 .toList();
-        List<FileEntry> before =
-                contents.stream().flatMap(List::stream).filter(FileEntry::isLive).toList();
+        List<FileEntry> before = contents.stream()
+                .flatMap(List::stream)
+                .filter(FileEntry::isLive)
+                .toList();
 
         List<Contents> created = sent.read(Delta.without(sentList, baseList));
         ListClaims claims = new ListClaims(withAllRowIds(), sentList, baseList, created);
@@ -76,8 +78,8 @@ final class Survivor {
         if (lost.size() + unseen - unexplained
                         > steps.stream().mapToLong(Delta::announcedRemovals).sum()
                 || (base.list != null && unexplained > unseen)) {
-            throw Refusal.conflict(
-                    "Snapshot %d would lose or bring back files: its manifest list is out of date".formatted(snapshot.id()));
+            throw Refusal.conflict("Snapshot %d would lose or bring back files: its manifest list is out of date"
+                    .formatted(snapshot.id()));
         }
         Delta.requireNoneBorrowed(
                 snapshot,

@@ -33,6 +33,11 @@ public final class HeadTag {
     }
 
     static void follow(Draft draft) {
+        Overlay rows = draft.lineage().rows();
+        if (rows.get(dueKey(draft)) != null) {
+            rows.delete(dueKey(draft));
+            set(draft);
+        }
         if (is(NAME, draft.refs().get(NAME))) {
             place(draft);
         }
@@ -42,9 +47,17 @@ public final class HeadTag {
         Long head = headToFollow(draft);
         if (head != null && !head.equals(draft.headOf(NAME))) {
             draft.setRef(NAME, SnapshotRef.tagBuilder(head).maxRefAgeMs(FOREVER).build());
-        } else if (head == null && draft.refs().containsKey(NAME)) {
-            draft.removeRef(NAME);
+        } else if (head == null) {
+            // As after a REPLACE without rows. By itself it would keep the old rows for ever.
+            draft.lineage().rows().put(dueKey(draft), new byte[0]);
+            if (draft.refs().containsKey(NAME)) {
+                draft.removeRef(NAME);
+            }
         }
+    }
+
+    private static byte[] dueKey(Draft draft) {
+        return RowKind.HEAD_TAG_DUE.of(draft.tableId()).pack();
     }
 
     /** Where there is no main, the library takes any single ref for it. */

@@ -20,6 +20,8 @@ public enum RowKind {
     REF('r'),
     /** Notes, by ref and perhaps a snapshot id: its {@link FormerHeads}. */
     FORMER_HEAD('R'),
+    /** That the {@link HeadTag} is to come back once the table has a ref again. */
+    HEAD_TAG_DUE('H'),
     SNAPSHOT('s'),
     SNAPSHOT_LOG('l'),
     /** By snapshot id: the last version that logged it, if that was long after it landed. */
