@@ -166,6 +166,7 @@ paths:
     post:
       operationId: undrop
       summary: Bring back the table last dropped under this name, within 24 hours
+      description: One that was dropped without a purge, and lacks files, gives way to the one before it.
       parameters:
         - $ref: '#/components/parameters/Key'
       responses:

@@ -39,6 +39,7 @@ record HistoryMender(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
         if (!change.isEmpty() && hasItsCurrentSnapshot(table)) {
             var _ = pipeline.untilDecided(() -> pipeline.maintain(table.id(), change, List.of()));
         }
+        replaceLostMetadataFile(table);
     }
 
     private boolean hasItsCurrentSnapshot(TableState table) {
@@ -70,13 +71,12 @@ record HistoryMender(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
                 && Long.valueOf(table.id()).equals(Names.tableId(done.get(Names.key(named.name()))))
                 && hasItsCurrentSnapshot(table)) {
             mend(table, HistoryWalk.check(snapshots(table), warehouse).orThrow());
-            replaceLostMetadataFile(table);
             done.put(key(table.id()), restore());
             Parallel.await(ledger.propose(done.command(null)));
         }
     }
 
-    /** The old cluster may have deleted it, and the rows have all that was in it. */
+    /** An engine or the old cluster may have deleted it, and the rows have all that was in it. */
     private void replaceLostMetadataFile(TableState table) {
         String file = table.head().file();
         if (file != null && warehouse.contains(file) && !warehouse.exists(file)) {

@@ -236,7 +236,7 @@ class JanitorTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".parquet", "/wb-m-", "/wb-snap-", ".metadata.json"})
+    @ValueSource(strings = {".parquet", "/wb-m-", "/wb-snap-"})
     void aTableWhoseFilesAnEngineHasDeletedStaysDropped(String kind) {
         catalog.create("t", Map.of());
         catalog.append("t");

@@ -91,6 +91,35 @@ class SparedFilesTest extends OnOneTable {
         assertThat(catalog.files).contains(shared.location()).doesNotContain(own.location());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPurgeSparesWhatANeighbourMayNameInAFileThatItHasLost(boolean isList) throws IOException {
+        land(Prepared.append(table, shared));
+        Snapshot head = table.currentSnapshot();
+        catalog.io.deleteFile(
+                isList ? head.manifestListLocation() : listOf(head).getFirst().path());
+
+        purgeOld();
+
+        assertThat(catalog.files).contains(shared.location());
+    }
+
+    @Test
+    void aPurgeSparesStatisticsThatANeighbourHadInABackup() {
+        long snapshot = table.currentSnapshot().snapshotId();
+        table.updateStatistics()
+                .setStatistics(new GenericStatisticsFile(snapshot, shared.location(), 1, 1, List.of()))
+                .commit();
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "old", Map.of("purgeRequested", "true"));
+        catalog.advance(Duration.ofHours(12));
+        BackupHolds.around(catalog.ledger, () -> {});
+        table.updateStatistics().removeStatistics(snapshot).commit();
+
+        sweepAfter(Duration.ofHours(14));
+
+        assertThat(catalog.files).contains(shared.location());
+    }
+
     @Test
     void aPurgeSparesWhatARegisteredTableMayNameInAManifestOutsideTheWarehouse() {
         SnapshotInfo snapshot = SnapshotInfo.of(table.currentSnapshot());

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.BackupHolds;
@@ -18,7 +19,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.iceberg.catalog.TableIdentifier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A table that has lost its name. Its rows, and its files, stay for a day: until then a retry may need them, and the drop
@@ -34,7 +34,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
      * from then.
      */
     public void record(Transaction transaction) {
-        Dropped last = latest(transaction, name);
+        Dropped last = Iterables.getFirst(newestFirst(transaction, name), null);
         long at = Longs.max(
                 atMillis, last == null ? 0 : last.atMillis + 1, BackupHolds.newestMillis(transaction.uncheckedRows()));
         transaction.require(BackupHolds.noneBeginsAfter(at));
@@ -134,8 +134,8 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         return prefix(name).fixed(atMillis).number(tableId).pack();
     }
 
-    /** The table that most recently lost this name, on the condition that no other has lost it since. */
-    static @Nullable Dropped latest(Transaction transaction, TableIdentifier name) {
+    /** The tables that have lost this name, on the condition that no other has lost it since. */
+    static List<Dropped> newestFirst(Transaction transaction, TableIdentifier name) {
         List<Dropped> all = new ArrayList<>();
         scan(transaction.uncheckedRows(), prefix(name), all::add);
         Dropped latest = all.isEmpty() ? null : all.getLast();
@@ -143,7 +143,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
                 ? prefix(name).pack()
                 : new Packer().raw(latest.key()).tag(0).pack();
         transaction.require(new Condition.Empty(after, prefix(name).packEnd()));
-        return latest != null && transaction.exists(latest.key()) ? latest : null;
+        return latest != null && transaction.exists(latest.key()) ? all.reversed() : List.of();
     }
 
     public static void forEach(Rows rows, Consumer<Dropped> visitor) {

@@ -1,6 +1,7 @@
 package io.waybill.catalog.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
@@ -18,6 +19,8 @@ import org.apache.iceberg.util.JsonUtil;
 
 /** The operations that change only what a table is called. */
 public final class TableNames {
+    private static final int MAX_DROPS_TRIED = 100;
+
     private TableNames() {}
 
     public static Outcome rename(Transaction transaction, JsonNode body, long nowMillis) {
@@ -36,7 +39,9 @@ public final class TableNames {
         return Outcome.done();
     }
 
-    /** An engine may have deleted the files itself, as Spark does to purge, and then the table stays dropped.
+    /**
+     * An engine may have deleted the files itself, as Spark does to purge. That table stays dropped, and the one that
+     * had the name before it is tried.
      *
      * @param mend takes out the older snapshots that have lost files
      */
@@ -47,21 +52,29 @@ public final class TableNames {
             Warehouse warehouse,
             Consumer<TableState> mend) {
         Parallel.await(ledger.sync()); // No condition covers the time.
-        Dropped dropped = Dropped.latest(transaction, name);
-        TableState table = dropped == null ? null : TableState.read(ledger, dropped.tableId(), null);
-        if (dropped == null || table == null || !dropped.canBeUndone(transaction, ledger)) {
-            throw new Refusal(Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours");
-        }
-        String missing = MissingFiles.first(table, warehouse);
-        if (missing != null) {
-            throw new Refusal(
+        Refusal refusal = null;
+        for (Dropped dropped : Iterables.limit(Dropped.newestFirst(transaction, name), MAX_DROPS_TRIED)) {
+            TableState table = TableState.read(ledger, dropped.tableId(), null);
+            if (table == null || !transaction.exists(dropped.key()) || !dropped.canBeUndone(transaction, ledger)) {
+                break;
+            }
+            String missing = MissingFiles.first(table, warehouse);
+            if (missing == null) {
+                Names.take(transaction, name, Names.tableRow(dropped.tableId()));
+                mend.accept(table);
+                dropped.undo(transaction);
+                new Changed(dropped.tableId(), name).record(transaction);
+                return Outcome.done();
+            }
+            refusal = new Refusal(
                     Problem.UNPROCESSABLE, "Cannot bring back " + name + ": its file " + missing + " is gone");
+            if (dropped.purge()) {
+                break; // Whoever wants this one must hear of its missing file before the rest go.
+            }
         }
-        Names.take(transaction, name, Names.tableRow(dropped.tableId()));
-        mend.accept(table);
-        dropped.undo(transaction);
-        new Changed(dropped.tableId(), name).record(transaction);
-        return Outcome.done();
+        throw refusal != null
+                ? refusal
+                : new Refusal(Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours");
     }
 
     private static long require(Transaction transaction, TableIdentifier name) {

@@ -25,8 +25,8 @@ final class FileWalk {
     private final Consumer<String> metadataFiles;
     private Set<String> lastManifests = Set.of();
     private long nextOrdinal;
-    private boolean complete = true;
     private boolean metMissingFile;
+    private boolean metUnreadableFile;
 
     FileWalk(Warehouse warehouse, Consumer<String> dataFiles, Consumer<String> metadataFiles) {
         this.warehouse = warehouse;
@@ -54,13 +54,14 @@ final class FileWalk {
         });
     }
 
-    /** False once it has met a file that exists but cannot be read, such as an encrypted one. */
-    boolean isComplete() {
-        return complete;
+    /** Whether it has met a file that exists but cannot be read, such as an encrypted one. */
+    boolean metUnreadableFile() {
+        return metUnreadableFile;
     }
 
-    boolean metMissingFile() {
-        return metMissingFile;
+    /** Whether it has seen all that the table names. A file that is gone may be brought back. */
+    boolean isComplete() {
+        return !metUnreadableFile && !metMissingFile;
     }
 
     private void visit(SnapshotInfo snapshot) {
@@ -77,14 +78,13 @@ final class FileWalk {
         lastManifests = list.stream().map(Manifest::path).collect(toSet());
     }
 
-    /** A file that is gone names nothing. */
     private void read(String location, Consumer<AvroFile> reader) {
         try {
             reader.accept(AvroFile.fetch(location, warehouse));
         } catch (Refusal _) {
             boolean missing =
                     warehouse.contains(location) && Locations.isStorable(location) && !warehouse.exists(location);
-            complete &= missing;
+            metUnreadableFile |= !missing;
             metMissingFile |= missing;
         }
     }

@@ -45,15 +45,10 @@ public final class MissingFiles {
         }
     }
 
-    /** Tries the metadata file, and each ref's list, manifests and live files. */
+    /** Tries each ref's list, manifests and live files. */
     public static @Nullable String first(TableState table, Warehouse warehouse) {
         List<SnapshotInfo> heads = table.heads();
-        String missing = firstOf(
-                Stream.concat(
-                                Stream.ofNullable(table.head().file()),
-                                heads.stream().map(SnapshotInfo::manifestList))
-                        .toList(),
-                warehouse);
+        String missing = firstOf(heads.stream().map(SnapshotInfo::manifestList).toList(), warehouse);
         if (missing != null) {
             return missing;
         }

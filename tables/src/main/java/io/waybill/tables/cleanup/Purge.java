@@ -67,7 +67,7 @@ public final class Purge {
                 warehouse, ownsData ? file -> queue(file, dataFiles) : _ -> {}, file -> queue(file, metadataFiles));
         walk.advanceTo(table);
         flush();
-        return ownsData && walk.isComplete() && !sparedAny;
+        return ownsData && !walk.metUnreadableFile() && !sparedAny;
     }
 
     /** Whether it has left files for a run after the next backup. */
@@ -95,7 +95,7 @@ public final class Purge {
         FileWalk walk = new FileWalk(warehouse, visitor, visitor);
         FileWalk.looseFiles(other).forEach(visitor);
         walk.advanceTo(other);
-        return shared.get() || !walk.isComplete() || walk.metMissingFile();
+        return shared.get() || !walk.isComplete();
     }
 
     private void queue(String file, List<String> queue) {

@@ -1,0 +1,61 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Map;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.Test;
+
+/** An undrop that is refused leaves a purge on its way, so it must reach every table whose rows are there. */
+class UndropTest {
+    private final TestCatalog catalog = new TestCatalog();
+
+    @Test
+    void aTableThatLacksOnlyItsMetadataFileGetsANewOne() {
+        TableMetadata dropped = fillAndDrop(true);
+        catalog.io.deleteFile(dropped.metadataFileLocation());
+
+        assertThat(undrop().status()).isEqualTo(204);
+
+        TableMetadata table = catalog.load("t");
+        assertThat(table.currentSnapshot()).isEqualTo(dropped.currentSnapshot());
+        assertThat(catalog.files).contains(table.metadataFileLocation());
+    }
+
+    @Test
+    void aLaterTableThatItsEngineHasPurgedGivesWay() {
+        TableMetadata first = fillAndDrop(true);
+        catalog.io.deleteFile(listOf(fillAndDrop(false)));
+
+        assertThat(undrop().status()).isEqualTo(204);
+        assertThat(catalog.load("t").uuid()).isEqualTo(first.uuid());
+    }
+
+    @Test
+    void oneThatTheCatalogIsToPurgeDoesNot() {
+        fillAndDrop(true);
+        String list = listOf(fillAndDrop(true));
+        catalog.io.deleteFile(list);
+
+        Reply reply = undrop();
+
+        assertThat(reply.status()).isEqualTo(422);
+        assertThat(TestCatalog.text(reply)).contains(list);
+    }
+
+    private TableMetadata fillAndDrop(boolean purge) {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+        TableMetadata table = catalog.load("t");
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "" + purge));
+        return table;
+    }
+
+    private Reply undrop() {
+        return catalog.send(Operation.UNDROP_TABLE, "t", "");
+    }
+
+    private static String listOf(TableMetadata table) {
+        return table.currentSnapshot().manifestListLocation();
+    }
+}
