@@ -7,12 +7,16 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.HistoryWalk;
+import io.waybill.tables.commit.Addition;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -49,7 +53,7 @@ final class RestoredTables {
         if (ledger.restoredAtMillis() == 0) {
             return null;
         }
-        return remembered(table)
+        return remembered(oldHeads(table, List.of()).findAny().orElse(null))
                 .exceptionally(_ -> Optional.empty())
                 .completeOnTimeout(Optional.empty(), PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()
@@ -57,8 +61,12 @@ final class RestoredTables {
     }
 
     /** A new snapshot would name the lost files too, and hide them from the search. It can land once they are back. */
-    void requireWhole(TableState table) {
-        CompletableFuture<Optional<String>> search = remembered(table);
+    void requireWhole(TableState table, List<Addition> additions) {
+        oldHeads(table, additions).forEach(this::requireWhole);
+    }
+
+    private void requireWhole(SnapshotInfo head) {
+        CompletableFuture<Optional<String>> search = remembered(head);
         waits.whileWanted(Waits.LONGEST, search, "storage to show a restored table's files");
         String lost = Parallel.await(search).orElse(null);
         if (lost != null) {
@@ -71,13 +79,21 @@ final class RestoredTables {
                 .formatted(table, lost);
     }
 
-    private CompletableFuture<Optional<String>> remembered(TableState table) {
-        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
-        SnapshotInfo current = table.heads().stream()
-                .filter(head -> main != null && head.id() == main.snapshotId())
-                .filter(head -> head.timestampMillis() < ledger.restoredAtMillis())
-                .findAny()
-                .orElse(null);
+    /** Main's head and those that new snapshots build on, if they are from before the restore. */
+    private Stream<SnapshotInfo> oldHeads(TableState table, List<Addition> additions) {
+        Set<@Nullable Long> ids = new HashSet<>();
+        ids.add(headOf(table, SnapshotRef.MAIN_BRANCH));
+        additions.forEach(it -> ids.add(it.parentId() != null ? it.parentId() : headOf(table, it.branch())));
+        return table.heads().stream()
+                .filter(head -> ids.contains(head.id()) && head.timestampMillis() < ledger.restoredAtMillis());
+    }
+
+    private static @Nullable Long headOf(TableState table, @Nullable String branch) {
+        SnapshotRef ref = branch == null ? null : table.refs().get(branch);
+        return ref == null ? null : ref.snapshotId();
+    }
+
+    private CompletableFuture<Optional<String>> remembered(@Nullable SnapshotInfo current) {
         if (current == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }

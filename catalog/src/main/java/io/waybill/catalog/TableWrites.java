@@ -279,7 +279,7 @@ final class TableWrites {
             Long id = Names.tableId(ledger.rows().get(Names.key(change.name())));
             TableState table = id == null ? null : pipeline.committed(id);
             if (table != null) {
-                restored.requireWhole(table);
+                restored.requireWhole(table, change.change().additions());
             }
         }
     }

@@ -205,9 +205,8 @@ class OldFilesTest extends OnOneTable {
         catalog.io.deleteFile(manifest);
         catalog.advance(Duration.ofHours(26));
         catalog.failOver();
-        lands(file(table), "main");
+        assertThat(append(file(table), "main").status()).isEqualTo(503);
         catalog.io.addFile(manifest, bytes);
-        catalog.advance(Duration.ofMinutes(11));
 
         assertThat(append(old, "main").status()).isEqualTo(422);
     }

@@ -8,7 +8,6 @@ import java.time.Duration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored table whose heads lack files, or get them back. */
 class RestoredHeadsTest extends OnOneTable {
@@ -45,7 +44,6 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Only main's head is searched")
     void aBranchThatLacksAManifestTakesNoFileTwice() {
         table.manageSnapshots().createBranch("audit").commit();
         table.rewriteManifests().clusterBy(_ -> 0).commit();
@@ -58,7 +56,6 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A census that met a missing manifest counts for ten minutes")
     void norDoesATableWhoseManifestHasJustComeBack() throws IOException {
         catalog.advance(Duration.ofHours(50));
         byte[] content = takeAway(manifest);
@@ -67,6 +64,20 @@ class RestoredHeadsTest extends OnOneTable {
         catalog.io.addFile(manifest, content);
 
         assertThat(call(Operation.APPEND, appendOf(live)).status()).isIn(422, 503);
+    }
+
+    /** Its census is whole, but main could be moved to the new snapshot, which no load would search. */
+    @Test
+    void aBranchThatLacksAManifestTakesNoSnapshot() {
+        table.manageSnapshots().createBranch("audit").commit();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        catalog.io.deleteFile(manifest);
+        restore();
+
+        assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).put("branch", "audit"))
+                        .status())
+                .isEqualTo(503);
+        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(200);
     }
 
     private byte[] takeAway(String file) throws IOException {

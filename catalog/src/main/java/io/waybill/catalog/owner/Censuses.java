@@ -1,5 +1,7 @@
 package io.waybill.catalog.owner;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Ledger;
@@ -15,6 +17,7 @@ import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
 import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
 
 /** When this node takes a {@link Census}: one at a time for a table, however many commits lack it. */
 public final class Censuses {
@@ -24,6 +27,7 @@ public final class Censuses {
     private static final Duration SPREAD = Duration.ofHours(6);
 
     private static final int LARGE_AT_ONCE = 4;
+    private static final int MAX_LOSSES = 10_000;
 
     private final Semaphore large = new Semaphore(LARGE_AT_ONCE, true);
     private final Ledger ledger;
@@ -31,6 +35,12 @@ public final class Censuses {
     private final Platform platform;
     private final LongFunction<Draft> tables;
     private final ConcurrentMap<Long, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
+
+    /** By snapshot: what its last census lacked, so that a resend does not have the whole table read again. */
+    private final Cache<Counted, String> losses =
+            Caffeine.newBuilder().maximumSize(MAX_LOSSES).executor(Runnable::run).build();
+
+    private record Counted(long tableId, long snapshotId) {}
 
     Censuses(Ledger ledger, Manifests manifests, Platform platform, LongFunction<Draft> tables) {
         this.ledger = ledger;
@@ -57,7 +67,10 @@ public final class Censuses {
     void supply(Census.Missing missing) {
         alone(missing.tableId(), () -> {
             Draft table = tables.apply(missing.tableId());
-            if (Census.find(table.lineage(), missing.snapshotId(), table.nowMillis()) == null) {
+            if (Census.find(table.lineage(), missing.snapshotId(), table.nowMillis(), missing.whole()) == null) {
+                if (missing.whole()) {
+                    requireLossBack(table, missing.snapshotId());
+                }
                 take(table, missing.snapshotId());
             }
         });
@@ -69,10 +82,23 @@ public final class Censuses {
     }
 
     private void take(Draft table, long snapshotId) {
-        var _ = Reservation.apart(() -> {
-            new CensusTaker(table, platform.random().nextLong(), manifests, ledger, large).take(snapshotId);
-            return true;
+        String lost = Reservation.<@Nullable String>apart(() -> {
+            CensusTaker taker = taker(table);
+            taker.take(snapshotId);
+            return taker.lost();
         });
+        losses.asMap().compute(new Counted(table.tableId(), snapshotId), (_, _) -> lost);
+    }
+
+    private void requireLossBack(Draft table, long snapshotId) {
+        String lost = losses.getIfPresent(new Counted(table.tableId(), snapshotId));
+        if (lost != null) {
+            taker(table).requireBack(snapshotId, lost);
+        }
+    }
+
+    private CensusTaker taker(Draft table) {
+        return new CensusTaker(table, platform.random().nextLong(), manifests, ledger, large);
     }
 
     private void alone(long tableId, Runnable work) {

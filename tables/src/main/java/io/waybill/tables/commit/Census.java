@@ -53,9 +53,11 @@ public record Census(
 
         private final long tableId;
         private final long snapshotId;
+        private final boolean whole;
 
-        Missing(long tableId, long snapshotId) {
+        Missing(long tableId, long snapshotId, boolean whole) {
             super(null, null, false, false);
+            this.whole = whole;
             this.tableId = tableId;
             this.snapshotId = snapshotId;
         }
@@ -66,6 +68,11 @@ public record Census(
 
         public long snapshotId() {
             return snapshotId;
+        }
+
+        /** Whether a partial one will not do. */
+        public boolean whole() {
+            return whole;
         }
     }
 
@@ -79,20 +86,45 @@ public record Census(
             return NONE;
         }
         Census census = find(table, headId, nowMillis);
-        if (census != null) {
+        if (census == null) {
+            throw missing(table, headId, false);
+        }
+        return census;
+    }
+
+    /**
+     * The same, but not a partial one: a manifest that is put back may have any file. An encrypted head can have no
+     * other, and takes no file that the catalog sees.
+     */
+    static Census wholeOf(Lineage table, @Nullable Long headId, long nowMillis) {
+        Census census = of(table, headId, nowMillis);
+        if (headId == null || census.whole || requireNonNull(table.snapshot(headId)).keyId() != null) {
             return census;
         }
+        Census older = find(table, headId, nowMillis, true);
+        if (older == null) {
+            throw missing(table, headId, true);
+        }
+        return older;
+    }
+
+    private static Missing missing(Lineage table, long headId, boolean whole) {
         Lineage before = new Lineage(table.tableId(), table.rows().before());
         long id = headId;
         while (!before.retains(id)) {
             id = requireNonNull(requireNonNull(table.snapshot(id)).parentId());
         }
-        throw new Missing(table.tableId(), id);
+        return new Missing(table.tableId(), id, whole);
     }
 
     public static @Nullable Census find(Lineage table, long headId, long nowMillis) {
+        return find(table, headId, nowMillis, false);
+    }
+
+    /** @param whole whether a partial one will not do */
+    public static @Nullable Census find(Lineage table, long headId, long nowMillis, boolean whole) {
         return current(table, nowMillis)
-                .filter(census -> census.covers(table, headId))
+                .filter(census -> (census.whole || !whole) && census.covers(table, headId))
                 .findFirst()
                 .orElse(null);
     }

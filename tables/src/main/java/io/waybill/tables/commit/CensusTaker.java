@@ -24,6 +24,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Takes one {@link Census}, in memory that does not grow with the table. */
 public final class CensusTaker {
@@ -44,7 +45,7 @@ public final class CensusTaker {
     private final Semaphore large;
     private final List<Integer> parts = new ArrayList<>();
     private final List<ImmutableLongArray> unstored = new ArrayList<>();
-    private volatile boolean whole = true;
+    private volatile @Nullable String lost;
 
     /**
      * @param id a random number
@@ -71,8 +72,7 @@ public final class CensusTaker {
         }
         boolean childless =
                 landed.serial() == table.lastSerial() || lineage.ancestry().endsItsLine(landed.place());
-        List<Manifest> list =
-                orNone(() -> Listed.manifestsOf(manifests.parents().get(lineage, snapshotId)));
+        List<Manifest> list = listOf(snapshotId);
         if (filesIn(list) <= FEW_FILES) {
             count(list);
         } else if (Uninterruptibles.tryAcquireUninterruptibly(large, LONGEST_WAIT)) {
@@ -85,9 +85,31 @@ public final class CensusTaker {
             throw new UnavailableException("The node is reading the manifests of other large tables");
         }
         long stamp = landed.receipt().stamp();
+        boolean whole = lost == null;
         Census census =
                 new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
         store(List.of(census.listing(lineage, table.nowMillis())));
+    }
+
+    /** A list or manifest that was missing or damaged. */
+    public @Nullable String lost() {
+        return lost;
+    }
+
+    /** Refuses while a file that an earlier census {@linkplain #lost lacked} would leave this one partial too. */
+    public void requireBack(long snapshotId, String file) {
+        listOf(snapshotId).stream().filter(it -> it.path().equals(file)).forEach(this::liveFiles);
+        if (file.equals(lost)) {
+            throw new UnavailableException("The catalog cannot tell which files the table has, since " + file
+                    + " is missing or damaged. Put it back, or roll the branch back, or replace the table");
+        }
+    }
+
+    private List<Manifest> listOf(long snapshotId) {
+        SnapshotInfo snapshot = table.lineage().snapshot(snapshotId);
+        return orNone(
+                snapshot == null ? "the manifest list" : snapshot.manifestList(),
+                () -> Listed.manifestsOf(manifests.parents().get(table.lineage(), snapshotId)));
     }
 
     private void count(List<Manifest> list) {
@@ -143,16 +165,15 @@ public final class CensusTaker {
     }
 
     private ImmutableLongArray liveFiles(Manifest manifest) {
-        return Reservation.apart(() -> ImmutableLongArray.copyOf(orNone(() -> manifests.<Long>select(
+        return Reservation.apart(() -> ImmutableLongArray.copyOf(orNone(manifest.path(), () -> manifests.<Long>select(
                 manifest, entry -> entry.isLive() ? FileId.of(entry.identity()).high() : null))));
     }
 
-    /** What is missing or damaged gives no reader a file. */
-    private <T> List<T> orNone(Supplier<List<T>> read) {
+    private <T> List<T> orNone(String file, Supplier<List<T>> read) {
         try {
             return read.get();
         } catch (Refusal _) {
-            whole = false;
+            lost = file;
             return List.of();
         }
     }

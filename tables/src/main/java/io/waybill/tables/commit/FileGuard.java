@@ -227,7 +227,7 @@ final class FileGuard {
         if (history.isEmpty()) {
             return Map.of();
         }
-        Branch branch = new Branch(table, headId, Census.of(table, headId, nowMillis));
+        Branch branch = new Branch(table, headId, Census.wholeOf(table, headId, nowMillis));
         Map<String, Event> repeated = new LinkedHashMap<>();
         Map<Event, Boolean> rewrites = new HashMap<>();
         Supplier<Set<FileId>> gone =

@@ -1,0 +1,114 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.TestCatalog.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Main lacks a manifest, which may yet be put back with any file in it. */
+class LostManifestsTest extends OnOneTable {
+    private final DataFile live = Lake.file(table);
+    private final Snapshot whole = land(Prepared.append(table, Lake.file(table))).snapshot();
+    private final Snapshot broken = land(Prepared.append(table, live)).snapshot();
+    private final String manifest = broken.allManifests(catalog.io).getFirst().path();
+    private byte[] content = {};
+
+    @BeforeEach
+    void loseIt() throws IOException {
+        try (InputStream in = catalog.io.newInputFile(manifest).newStream()) {
+            content = in.readAllBytes();
+        }
+        catalog.io.deleteFile(manifest);
+        catalog.advance(Duration.ofHours(26));
+        catalog.failOver();
+    }
+
+    @Test
+    void noFileIsAddedUntilItIsBack() {
+        Reply reply = call(Operation.APPEND, appendOf(live));
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(text(reply)).contains(manifest);
+
+        catalog.io.addFile(manifest, content);
+
+        assertThat(append(live)).isEqualTo(422);
+        assertThat(append(Lake.file(table))).isEqualTo(200);
+    }
+
+    @Test
+    void aBadCommitDoesNotHaveItsSenderDeleteOneOfItsFiles() {
+        assertThat(call(Operation.APPEND, appendOf(live).put("brnach", "x")).status())
+                .isEqualTo(503);
+    }
+
+    @Test
+    void aResendReadsNoOtherManifest() {
+        catalog.failOver();
+        assertThat(append(live)).isEqualTo(503);
+        catalog.reads.clear();
+
+        assertThat(append(live)).isEqualTo(503);
+
+        assertThat(catalog.reads).filteredOn(it -> it.endsWith(".avro")).containsOnly(manifest);
+    }
+
+    @Test
+    void anotherOwnerAnswersTheSame() {
+        assertThat(append(live)).isEqualTo(503);
+        catalog.failOver();
+        assertThat(append(live)).isEqualTo(503);
+        catalog.io.addFile(manifest, content);
+        catalog.failOver();
+        assertThat(append(live)).isEqualTo(422);
+    }
+
+    @Test
+    void aRollbackMendsTheTable() {
+        assertThat(append(live)).isEqualTo(503);
+
+        table.manageSnapshots().rollbackTo(whole.snapshotId()).commit();
+
+        assertThat(append(live)).isEqualTo(200);
+    }
+
+    @Test
+    void soDoesAReplacement() {
+        assertThat(append(live)).isEqualTo(503);
+
+        Prepared replacement = Prepared.of(table, _ -> {});
+        replacement.commit(
+                null, TableMetadata.buildFrom(replacement.refresh()).removeRef("main").build());
+        land(replacement.then(draft -> draft.newAppend().appendFile(live).commit()));
+
+        assertThat(append(Lake.file(table))).isEqualTo(200);
+    }
+
+    @Test
+    void itCanBeDropped() {
+        assertThat(append(live)).isEqualTo(503);
+        assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
+    }
+
+    @Test
+    void aBrokenTagDoesNotKeepABadCommitFromItsAnswer() {
+        table.manageSnapshots()
+                .createTag("old", broken.snapshotId())
+                .rollbackTo(whole.snapshotId())
+                .commit();
+
+        assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).put("brnach", "x"))
+                        .status())
+                .isEqualTo(400);
+    }
+
+    private int append(DataFile file) {
+        return call(Operation.APPEND, appendOf(file)).status();
+    }
+}
