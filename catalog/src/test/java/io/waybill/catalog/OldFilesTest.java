@@ -288,15 +288,19 @@ class OldFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "A census holds a whole manifest's hashes at once", withExceptions = AssertionError.class)
     void aNodeThatCouldNotHoldItsTablesCensusTakesAnAppend() {
-        land(Prepared.append(table, Map.of(), Lake.files(table, 40_000)));
+        List<DataFile> files = Lake.files(table, 40_000);
+        land(Prepared.append(table, Map.of(), files));
         Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000, 1 << 20);
         catalog.owner = new Catalog(catalog.ledger, catalog.io, settings, Platform.system(), _ -> Reply.noContent());
         checkState(append(file(table), "main").status() == 200, "It fits until a census is needed");
         catalog.advance(Duration.ofHours(26));
 
         assertThat(append(file(table), "main").status()).isEqualTo(200);
+        for (int i = 0; i < files.size(); i += 199) {
+            assertThat(append(files.get(i), "main").status()).isEqualTo(422);
+        }
+        assertThat(append(files.getLast(), "main").status()).isEqualTo(422);
     }
 
     private Reply append(DataFile file, String branch) {

@@ -10,6 +10,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Listed;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -29,11 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** Takes one {@link Census}, in memory that does not grow with the table. */
 public final class CensusTaker {
     private static final long MANIFEST_BYTES_AT_ONCE = 16 << 20;
-    private static final int FILES_AT_ONCE = 250_000;
+    private static final int MAX_FILES_AT_ONCE = 250_000;
+    private static final int FILES_PER_PIECE = 1000;
     private static final int FEW_FILES = 10_000;
     private static final int LEAST_BYTES_PER_ENTRY = 16;
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(60);
-    private static final int FILES_PER_PART = 500_000;
     private static final int FILES_PER_NOTE = 256;
     private static final int NOTES_PER_COMMAND = 256;
     private static final int BYTES_PER_FILE = 32;
@@ -45,6 +46,10 @@ public final class CensusTaker {
     private final Semaphore large;
     private final List<Integer> parts = new ArrayList<>();
     private final List<ImmutableLongArray> unstored = new ArrayList<>();
+
+    /** A part has twice as many, so the two take at most three eighths of a node's working memory. */
+    private final int filesAtOnce = Math.clamp(Reservation.limit() / 8 / BYTES_PER_FILE, 1, MAX_FILES_AT_ONCE);
+
     private volatile @Nullable String lost;
 
     /**
@@ -98,7 +103,9 @@ public final class CensusTaker {
 
     /** Refuses while a file that an earlier census {@linkplain #lost lacked} would leave this one partial too. */
     public void requireBack(long snapshotId, String file) {
-        listOf(snapshotId).stream().filter(it -> it.path().equals(file)).forEach(this::liveFiles);
+        listOf(snapshotId).stream()
+                .filter(manifest -> manifest.path().equals(file))
+                .forEach(manifest -> orNone(file, () -> manifests.select(manifest, _ -> null)));
         if (file.equals(lost)) {
             throw new UnavailableException("The catalog cannot tell which files the table has, since " + file
                     + " is missing or damaged. Put it back, or roll the branch back, or replace the table");
@@ -114,18 +121,44 @@ public final class CensusTaker {
 
     private void count(List<Manifest> list) {
         for (List<Manifest> batch : batches(list)) {
-            // Before they are read, and by the list's word, which is put right afterwards.
-            long expected = BYTES_PER_FILE * Math.min(filesIn(batch), FILES_PER_PART);
-            Reservation.take(expected);
-            List<ImmutableLongArray> read = manifests.warehouse().parallel().map(batch, this::liveFiles);
-            Reservation.giveBack(expected);
-            read.forEach(hashes -> Reservation.take((long) BYTES_PER_FILE * hashes.length()));
-            unstored.addAll(read);
-            if (unstoredFiles() >= FILES_PER_PART) {
-                storePart();
+            if (filesIn(batch) > filesAtOnce) {
+                batch.forEach(this::countInPieces);
+            } else {
+                // Before they are read, and by the list's word, which is put right afterwards.
+                long expected = BYTES_PER_FILE * filesIn(batch);
+                Reservation.take(expected);
+                List<ImmutableLongArray> read = manifests.warehouse().parallel().map(batch, this::liveFiles);
+                Reservation.giveBack(expected);
+                add(read);
             }
         }
         storePart();
+    }
+
+    private void countInPieces(Manifest manifest) {
+        List<Long> piece = new ArrayList<>();
+        Runnable flush = () -> {
+            ImmutableLongArray hashes = ImmutableLongArray.copyOf(piece);
+            piece.clear();
+            add(List.of(hashes));
+        };
+        var _ = orNone(manifest.path(), () -> {
+            manifests.forEachEntry(manifest, entry -> {
+                if (entry.isLive() && piece.add(hashOf(entry)) && piece.size() == FILES_PER_PIECE) {
+                    flush.run();
+                }
+            });
+            return List.of();
+        });
+        flush.run();
+    }
+
+    private void add(List<ImmutableLongArray> read) {
+        read.forEach(hashes -> Reservation.take((long) BYTES_PER_FILE * hashes.length()));
+        unstored.addAll(read);
+        if (unstoredFiles() >= 2 * filesAtOnce) {
+            storePart();
+        }
     }
 
     private List<List<Manifest>> batches(List<Manifest> list) {
@@ -136,7 +169,7 @@ public final class CensusTaker {
             if (manifest.hasLiveFiles()) {
                 requireInside(manifest.path());
                 long length = Math.clamp(manifest.length(), 1024, MANIFEST_BYTES_AT_ONCE);
-                if (bytes + length > MANIFEST_BYTES_AT_ONCE || files + filesIn(manifest) > FILES_AT_ONCE) {
+                if (bytes + length > MANIFEST_BYTES_AT_ONCE || files + filesIn(manifest) > filesAtOnce) {
                     batches.add(new ArrayList<>());
                     bytes = 0;
                     files = 0;
@@ -166,7 +199,11 @@ public final class CensusTaker {
 
     private ImmutableLongArray liveFiles(Manifest manifest) {
         return Reservation.apart(() -> ImmutableLongArray.copyOf(orNone(manifest.path(), () -> manifests.<Long>select(
-                manifest, entry -> entry.isLive() ? FileId.of(entry.identity()).high() : null))));
+                manifest, entry -> entry.isLive() ? hashOf(entry) : null))));
+    }
+
+    private static long hashOf(FileEntry entry) {
+        return FileId.of(entry.identity()).high();
     }
 
     private <T> List<T> orNone(String file, Supplier<List<T>> read) {

@@ -98,6 +98,17 @@ public final class FileEntry {
         }
     }
 
+    /** Shows a visitor the entries that {@link #select} would, in fixed memory. A first pass finds how they are read. */
+    static void forEach(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
+        try {
+            file.forEach((schema, in) -> read(manifest, true, schema, in), 0, _ -> {});
+        } catch (Refusal _) {
+            file.forEach((schema, in) -> read(manifest, false, schema, in), 0, visitor);
+            return;
+        }
+        file.forEach((schema, in) -> read(manifest, true, schema, in), 0, visitor);
+    }
+
     /**
      * A value that starts with its own length's byte reads both ways, since a neighbour takes up the difference. The list's
      * row counts, which the writer had in memory, usually tell which is meant.

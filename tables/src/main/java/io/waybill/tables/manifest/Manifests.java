@@ -88,6 +88,11 @@ public final class Manifests {
         return FileEntry.select(manifest, open(manifest), selector);
     }
 
+    /** Visits them in fixed memory, for which it reads the manifest twice. */
+    public void forEachEntry(Manifest manifest, Consumer<FileEntry> visitor) {
+        FileEntry.forEach(manifest, open(manifest), visitor);
+    }
+
     /** The live files of a manifest that is in the table. */
     FileStream<LiveFile> liveFiles(Definition table, PartitionSpec spec, Manifest manifest) {
         return LiveFile.open(manifest, open(manifest), table.formatVersion(), spec);

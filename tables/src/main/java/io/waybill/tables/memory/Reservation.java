@@ -43,6 +43,11 @@ public final class Reservation {
         }
     }
 
+    /** The most that the current request could take on an idle node. */
+    public static long limit() {
+        return CURRENT.isBound() ? CURRENT.get().limit : Long.MAX_VALUE;
+    }
+
     /** Says that bytes which were taken are garbage now. The request keeps the room, for what it takes next. */
     public static void giveBack(long bytes) {
         if (CURRENT.isBound()) {
