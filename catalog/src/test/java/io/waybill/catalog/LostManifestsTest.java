@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 /** Main lacks a manifest, which may yet be put back with any file in it. */
 class LostManifestsTest extends OnOneTable {
     private final DataFile live = Lake.file(table);
-    private final Snapshot whole = land(Prepared.append(table, Lake.file(table))).snapshot();
+    private final Snapshot whole =
+            land(Prepared.append(table, Lake.file(table))).snapshot();
     private final Snapshot broken = land(Prepared.append(table, live)).snapshot();
     private final String manifest = broken.allManifests(catalog.io).getFirst().path();
     private byte[] content = {};
@@ -84,7 +85,8 @@ class LostManifestsTest extends OnOneTable {
 
         Prepared replacement = Prepared.of(table, _ -> {});
         replacement.commit(
-                null, TableMetadata.buildFrom(replacement.refresh()).removeRef("main").build());
+                null,
+                TableMetadata.buildFrom(replacement.refresh()).removeRef("main").build());
         land(replacement.then(draft -> draft.newAppend().appendFile(live).commit()));
 
         assertThat(append(Lake.file(table))).isEqualTo(200);

@@ -5,6 +5,7 @@ import static io.waybill.catalog.Lake.file;
 import static io.waybill.catalog.TestCatalog.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -79,15 +80,56 @@ class OldFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A commit needs the census of all its branches at once, and a table keeps 256")
     void oneCommitMayAddToMoreIdleBranchesThanHaveACensus() {
+        Reply reply = commit(toManyIdleBranches());
+
+        assertThat(reply.status())
+                .as(() -> json(reply).path("error").toString())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void orIsRefusedIfItIsStaleOrDenied() {
+        ObjectNode request = toManyIdleBranches().request();
+        Caller denied = catalog.caller("eve", catalog.newKey(), null).deny("No grant");
+        assertThat(catalog.owner
+                        .handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), request.toString(), denied))
+                        .status())
+                .isEqualTo(422);
+
+        request.withArray("requirements")
+                .addObject()
+                .put("type", "assert-current-schema-id")
+                .put("current-schema-id", 7);
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(409);
+    }
+
+    @Test
+    void oneThatBuildsOnOverAThousandSnapshotsIsTooLarge() {
+        lands(old, "main");
+        table.refresh();
+        ObjectNode request = Prepared.append(table, file(table)).request();
+        for (int parent = 1; parent <= 1000; parent++) {
+            ObjectNode snapshot = snapshotIn(request).deepCopy();
+            snapshot.put("snapshot-id", 1000 + parent).put("parent-snapshot-id", parent);
+            request.withArray("updates")
+                    .addObject()
+                    .put("action", "add-snapshot")
+                    .set("snapshot", snapshot);
+        }
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(413);
+    }
+
+    private Prepared toManyIdleBranches() {
         lands(old, "main");
         for (int branch = 0; branch < 260; branch++) {
             lands(file(table), "b" + branch);
         }
         catalog.advance(Duration.ofHours(25));
         table.refresh();
-        Prepared toAll = Prepared.of(table, draft -> {
+        return Prepared.of(table, draft -> {
             for (int branch = 0; branch < 260; branch++) {
                 draft.newFastAppend()
                         .appendFile(file(table))
@@ -95,12 +137,6 @@ class OldFilesTest extends OnOneTable {
                         .commit();
             }
         });
-
-        Reply reply = commit(toAll);
-
-        assertThat(reply.status())
-                .as(() -> json(reply).path("error").toString())
-                .isEqualTo(200);
     }
 
     /** Its note lapses long before the census of its parent does. */

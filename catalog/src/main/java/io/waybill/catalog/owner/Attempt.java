@@ -41,6 +41,9 @@ final class Attempt {
     /** They are made under the lock of a table that the caller has no right to hold up. */
     private static final int MAX_DENIED_LOOK_UPS = 1000;
 
+    /** A refusal learns of each that it lacks by an attempt of its own, and a table keeps only so many. */
+    private static final int MAX_CENSUSES_ONE_BY_ONE = 16;
+
     private final Commit commit;
     private final long beganMillis;
     private final Ledger ledger;
@@ -174,6 +177,9 @@ final class Attempt {
             prepareCensus(target, lane);
             return target.change().isMovable(preview) ? Outlook.MOVABLE : Outlook.STRICT;
         } catch (Refusal _) {
+            if (target.repeats().snapshots() > MAX_CENSUSES_ONE_BY_ONE) {
+                prepareCensus(target, lane);
+            }
             return doomed(target);
         }
     }
@@ -183,7 +189,7 @@ final class Attempt {
         try {
             target.repeats().requireCensus(lane.draft(lane.tip(), 0));
         } catch (Census.Missing missing) {
-            censuses.supply(missing);
+            censuses.supply(missing, target.change().additions());
         }
     }
 
@@ -321,7 +327,8 @@ final class Attempt {
             return refusal;
         } catch (Census.Missing missing) {
             // A caller without a grant must not have the manifests of one snapshot after another read.
-            if (commit.caller().denial() == null || censuses.isOfARef(missing)) {
+            boolean few = targets.stream().allMatch(it -> it.repeats().snapshots() <= MAX_CENSUSES_ONE_BY_ONE);
+            if (commit.caller().denial() == null || (few && censuses.isOfARef(missing))) {
                 throw missing;
             }
             return mayBeLive(refusal);

@@ -5,17 +5,21 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Census;
 import io.waybill.tables.commit.CensusTaker;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +41,10 @@ public final class Censuses {
     private final ConcurrentMap<Long, CompletableFuture<Void>> underWay = new ConcurrentHashMap<>();
 
     /** By snapshot: what its last census lacked, so that a resend does not have the whole table read again. */
-    private final Cache<Counted, String> losses =
-            Caffeine.newBuilder().maximumSize(MAX_LOSSES).executor(Runnable::run).build();
+    private final Cache<Counted, String> losses = Caffeine.newBuilder()
+            .maximumSize(MAX_LOSSES)
+            .executor(Runnable::run)
+            .build();
 
     private record Counted(long tableId, long snapshotId) {}
 
@@ -59,19 +65,37 @@ public final class Censuses {
                 && census != null
                 && census.snapshotId() != head
                 && table.nowMillis() - census.takenMillis() > age) {
-            alone(tableId, () -> take(table, head));
+            alone(tableId, () -> take(table, head, 0));
         }
     }
 
-    /** Takes it, or waits for the table's that is under way, which may be another. */
     void supply(Census.Missing missing) {
-        alone(missing.tableId(), () -> {
-            Draft table = tables.apply(missing.tableId());
-            if (Census.find(table.lineage(), missing.snapshotId(), table.nowMillis(), missing.whole()) == null) {
-                if (missing.whole()) {
-                    requireLossBack(table, missing.snapshotId());
+        supply(missing.tableId(), missing.snapshotId(), missing.whole(), 0);
+    }
+
+    /** Also those of the commit's other parents, since a new attempt for each would read all its files again. */
+    void supply(Census.Missing missing, List<Addition> additions) {
+        Lineage table = tables.apply(missing.tableId()).lineage();
+        List<Long> wanted = Stream.concat(
+                        Stream.of(missing.snapshotId()),
+                        additions.stream()
+                                .filter(it -> !it.files().get().added().isEmpty())
+                                .map(Addition::parentId)
+                                .filter(id -> additions.size() > 1 && id != null && table.retains(id)))
+                .distinct()
+                .toList();
+        wanted.forEach(id -> supply(missing.tableId(), id, false, wanted.size() - 1));
+    }
+
+    /** Takes it, or waits for the table's that is under way, which may be another. */
+    private void supply(long tableId, long snapshotId, boolean whole, int others) {
+        alone(tableId, () -> {
+            Draft table = tables.apply(tableId);
+            if (Census.find(table.lineage(), snapshotId, table.nowMillis(), whole) == null) {
+                if (whole) {
+                    requireLossBack(table, snapshotId);
                 }
-                take(table, missing.snapshotId());
+                take(table, snapshotId, others);
             }
         });
     }
@@ -81,10 +105,10 @@ public final class Censuses {
                 .anyMatch(ref -> ref.snapshotId() == missing.snapshotId());
     }
 
-    private void take(Draft table, long snapshotId) {
+    private void take(Draft table, long snapshotId, int others) {
         String lost = Reservation.<@Nullable String>apart(() -> {
             CensusTaker taker = taker(table);
-            taker.take(snapshotId);
+            taker.take(snapshotId, others);
             return taker.lost();
         });
         losses.asMap().compute(new Counted(table.tableId(), snapshotId), (_, _) -> lost);

@@ -44,7 +44,10 @@ public record Census(
     private static final Duration LIFETIME = Ledger.KEY_LIFETIME.minusHours(1);
 
     private static final Duration LIFETIME_IF_PARTIAL = Duration.ofMinutes(10);
+
+    /** Besides those of one commit to several branches, which {@link UpdateLimits} bounds. */
     private static final int MAX_PER_TABLE = 256;
+
     private static final Census NONE = new Census(0, Receipt.NO_SNAPSHOT, 0, 0, false, 0, true, List.of());
 
     /** No census covers this snapshot. None is taken while a table is locked, so the attempt starts again. */
@@ -98,7 +101,9 @@ public record Census(
      */
     static Census wholeOf(Lineage table, @Nullable Long headId, long nowMillis) {
         Census census = of(table, headId, nowMillis);
-        if (headId == null || census.whole || requireNonNull(table.snapshot(headId)).keyId() != null) {
+        if (headId == null
+                || census.whole
+                || requireNonNull(table.snapshot(headId)).keyId() != null) {
             return census;
         }
         Census older = find(table, headId, nowMillis, true);
@@ -131,14 +136,14 @@ public record Census(
 
     /** How many more the table can have before one makes way. */
     static long room(Lineage table, long nowMillis) {
-        return MAX_PER_TABLE - current(table, nowMillis).count();
+        return Math.max(0, MAX_PER_TABLE - current(table, nowMillis).count());
     }
 
     /** For the parentless snapshot that the draft has just added, all of whose files have notes. */
     static void start(Draft draft, long snapshotId) {
         long stamp = draft.receipt().stamp();
         Edit.Note note = new Census(0, snapshotId, stamp, draft.lastSerial(), true, draft.nowMillis(), true, List.of())
-                .listing(draft.lineage(), draft.nowMillis());
+                .listing(draft.lineage(), 0, draft.nowMillis());
         draft.lineage().rows().putNote(note.key(), note.value());
     }
 
@@ -163,11 +168,16 @@ public record Census(
         return false;
     }
 
-    /** The table's list of censuses, with this one first. */
-    Edit.Note listing(Lineage table, long nowMillis) {
+    /**
+     * The table's list of censuses, with this one first. It gets shorter only as they lapse.
+     *
+     * @param others how many more the same commit needs
+     */
+    Edit.Note listing(Lineage table, int others, long nowMillis) {
         Packer out = new Packer();
-        Stream.concat(Stream.of(this), current(table, nowMillis))
-                .limit(MAX_PER_TABLE)
+        List<Census> earlier = current(table, nowMillis).toList();
+        Stream.concat(Stream.of(this), earlier.stream())
+                .limit(Math.max(MAX_PER_TABLE + others, earlier.size()))
                 .forEach(census -> census.write(out));
         return new Edit.Note(RowKind.CENSUS.of(table.tableId()).pack(), out.pack());
     }

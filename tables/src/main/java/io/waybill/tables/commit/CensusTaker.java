@@ -64,8 +64,12 @@ public final class CensusTaker {
         this.large = large;
     }
 
-    /** Does nothing if the table no longer has the snapshot. */
-    public void take(long snapshotId) {
+    /**
+     * Does nothing if the table no longer has the snapshot.
+     *
+     * @param others how many more the same commit needs, which must not make way for it
+     */
+    public void take(long snapshotId, int others) {
         Lineage lineage = table.lineage();
         Lineage.Landed landed = lineage.landed(snapshotId);
         if (landed == null || !landed.retained()) {
@@ -93,7 +97,7 @@ public final class CensusTaker {
         boolean whole = lost == null;
         Census census =
                 new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
-        store(List.of(census.listing(lineage, table.nowMillis())));
+        store(List.of(census.listing(lineage, others, table.nowMillis())));
     }
 
     /** A list or manifest that was missing or damaged. */
@@ -198,8 +202,9 @@ public final class CensusTaker {
     }
 
     private ImmutableLongArray liveFiles(Manifest manifest) {
-        return Reservation.apart(() -> ImmutableLongArray.copyOf(orNone(manifest.path(), () -> manifests.<Long>select(
-                manifest, entry -> entry.isLive() ? hashOf(entry) : null))));
+        return Reservation.apart(() -> ImmutableLongArray.copyOf(orNone(
+                manifest.path(),
+                () -> manifests.<Long>select(manifest, entry -> entry.isLive() ? hashOf(entry) : null))));
     }
 
     private static long hashOf(FileEntry entry) {
