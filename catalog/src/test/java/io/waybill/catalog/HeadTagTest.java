@@ -91,7 +91,6 @@ class HeadTagTest extends OnOneTable {
 
     /** It cleans up after any other expiry that overlaps it. */
     @Test
-    @ExpectedToFail("It sends a commit without updates, which changes nothing")
     void andOneThatRemovesNothing() {
         send(OLD, NOTHING);
 

@@ -227,10 +227,14 @@ final class Attempt {
             }
             Target only = targets.getFirst();
             if (targets.size() == 1 && only.changesNothing(drafts.get(only.lane()))) {
-                // A new version would fail the transactions that others have open.
-                only.change().applyTo(requireNonNull(drafts.get(only.lane())), step.uploads());
-                return unchanged(
-                        requireNonNull(requireNonNull(tips.get(only.lane())).table()));
+                // A new version would fail the transactions that others have open, so only the head tag is worth one.
+                Draft draft = requireNonNull(drafts.get(only.lane()));
+                TableState table =
+                        requireNonNull(requireNonNull(tips.get(only.lane())).table());
+                only.change().applyTo(draft, step.uploads());
+                if (draft.refs().size() == table.refs().size()) {
+                    return unchanged(table);
+                }
             }
             targets.forEach(target -> made.put(
                     target.lane(), target.apply(drafts.get(target.lane()), extras, transaction, step.uploads())));

@@ -212,8 +212,10 @@ public final class StandardCommit implements Change {
         statisticsExist.get();
     }
 
+    /** One that finds nothing to remove sends no updates, and still cleans up after any other that overlaps it. */
     private boolean isOldExpiry() {
-        return sender.cleansUpByRefs() && updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance);
+        return sender.cleansUpByRefs()
+                && (updates.isEmpty() || updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance));
     }
 
     /** Checks the requirements, and returns the branches that have moved on and that the commit may be rebased onto. */
