@@ -22,5 +22,4 @@
 - **Open:** the fourth cause. In the last failure an overwrite lost on three nodes in 8 s. A stock client carries nothing from one node to the next, and a node that has died hands nothing over.
   First turns of 1 s on a node that has seen few would soften it, and were not tried. `TurnsTest.aLoserKeepsItsTurnWhenItsTableMoves` is expected to fail.
 - **Later,** another fixer, a model, found no small fix. The new owner could learn who has lost only from a row that each refusal writes and each load reads, and that each landing must remove.
-  Even then four retries would need a machine on which a commit takes under 5 s. So `RunbookTest`'s tables now allow 100 retries, at most 800 ms apart, which leaves the first five attempts as they were.
-  It still fails unless every commit is acknowledged and every row is there exactly once. It no longer shows that four retries are enough.
+  It gave `RunbookTest`'s tables 100 retries. That was taken back, since the test would no longer have shown that a stock client's four are enough.

@@ -3,11 +3,6 @@ package io.waybill.harness.demo;
 import static io.waybill.harness.demo.Freight.FEATURES;
 import static io.waybill.harness.demo.Freight.SCANS;
 import static io.waybill.harness.demo.Freight.SHIPMENTS;
-import static org.apache.iceberg.TableProperties.COMMIT_MAX_RETRY_WAIT_MS;
-import static org.apache.iceberg.TableProperties.COMMIT_MAX_RETRY_WAIT_MS_DEFAULT;
-import static org.apache.iceberg.TableProperties.COMMIT_NUM_RETRIES;
-import static org.apache.iceberg.TableProperties.COMMIT_NUM_RETRIES_DEFAULT;
-import static org.apache.iceberg.util.PropertyUtil.propertyAsInt;
 
 import com.google.common.collect.Streams;
 import io.waybill.harness.demo.Commit.Outcome;
@@ -32,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One worker of an engine. It uses nothing but Iceberg's Java library, with the library's own retries. */
+/** One worker of an engine. It uses nothing but Iceberg's Java library, with the library's default retries. */
 final class Writer {
     private static final Logger LOG = LoggerFactory.getLogger(Writer.class);
 
@@ -94,18 +89,13 @@ final class Writer {
 
     private Commit appendTogether(Batch... added) {
         Map<String, DataFile> files = new HashMap<>();
-        Map<String, String> properties = new HashMap<>();
         for (Batch batch : added) {
-            Table table = load(batch.table());
-            files.put(batch.table(), batch.writeTo(table));
-            properties.putAll(table.properties());
+            files.put(batch.table(), batch.writeTo(load(batch.table())));
         }
-        // The library retries only single-table commits, and does it like this.
-        int retries = propertyAsInt(properties, COMMIT_NUM_RETRIES, COMMIT_NUM_RETRIES_DEFAULT);
-        int longestWait = propertyAsInt(properties, COMMIT_MAX_RETRY_WAIT_MS, COMMIT_MAX_RETRY_WAIT_MS_DEFAULT);
+        // The library retries only single-table commits. These are its defaults for those.
         Runnable transaction = () -> Tasks.foreach(files)
-                .retry(retries)
-                .exponentialBackoff(100, longestWait, 1_800_000, 2.0)
+                .retry(4)
+                .exponentialBackoff(100, 60_000, 1_800_000, 2.0)
                 .onlyRetryOn(CommitFailedException.class)
                 .run(this::tryTogether);
         return record(List.of(added), List.of(), transaction);

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.rest.RESTCatalog;
 
 /** The demo's engines as threads: stock clients that keep writing rows while a test does something to the cluster. */
@@ -29,12 +28,6 @@ public final class Traffic implements AutoCloseable {
         dir = Files.createTempDirectory(parent, "traffic");
         try (RESTCatalog catalog = Freight.connect(uri)) {
             Freight.create(catalog);
-            // Whether four retries are enough depends on the machine's speed, and on how often a table moves meanwhile.
-            Freight.TABLES.forEach(table -> catalog.loadTable(Freight.table(table))
-                    .updateProperties()
-                    .set(TableProperties.COMMIT_NUM_RETRIES, "100")
-                    .set(TableProperties.COMMIT_MAX_RETRY_WAIT_MS, "800")
-                    .commit());
         }
         for (Engine engine : Engine.values()) {
             engines.put(engine, threads.submit(() -> {
