@@ -16,7 +16,7 @@ public final class Takeover {
         return new Command(null, List.of(), List.of(new Edit.Put(KEY, restoreOf(ledger))));
     }
 
-    static boolean isRecorded(Ledger ledger) {
+    public static boolean isRecorded(Ledger ledger) {
         return Arrays.equals(ledger.rows().get(KEY), restoreOf(ledger));
     }
 

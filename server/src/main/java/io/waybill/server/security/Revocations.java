@@ -7,6 +7,7 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.Verdict;
@@ -134,9 +135,16 @@ final class Revocations {
     }
 
     private void repeatLost() {
-        // No rule changes until this row has, so it is the only condition.
+        // New changes of rules wait for this, so only those under way at a takeover can make it try again.
+        while (!areRepeated()) {
+            tryToRepeatLost(restore());
+        }
+    }
+
+    private void tryToRepeatLost(byte[] restore) {
         Transaction transaction = new Transaction(ledger.rows());
-        if (Arrays.equals(transaction.get(RuleRows.REPEATED), restore())) {
+        var _ = transaction.get(RuleRows.VERSION);
+        if (Arrays.equals(transaction.get(RuleRows.REPEATED), restore)) {
             return;
         }
         List<Subject> lost = new Parallel(Threads.VIRTUAL)
@@ -144,7 +152,7 @@ final class Revocations {
                         .flatMap(List::stream)
                         .toList();
         lost.forEach(subject -> transaction.edit(subject.end));
-        transaction.put(RuleRows.REPEATED, restore());
+        transaction.put(RuleRows.REPEATED, restore);
         transaction.put(RuleRows.VERSION, RuleRows.newVersion());
         if (ledger.propose(transaction.command(null)).join() instanceof Verdict.Applied) {
             lost.forEach(subject ->
@@ -216,8 +224,9 @@ final class Revocations {
         }
     }
 
+    /** The old cluster may revoke until the takeover, so the notices are read before that and again after it. */
     private byte[] restore() {
-        return Longs.toByteArray(ledger.restoredAtMillis());
+        return Longs.toByteArray(Takeover.isRecorded(ledger) ? ledger.restoredAtMillis() : -ledger.restoredAtMillis());
     }
 
     private static Edit counted(byte[] subject, long count) {

@@ -8,6 +8,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.server.security.Grant.Level;
@@ -43,6 +44,22 @@ class RevocationsTest {
         assertThat(rules.accounts()).containsOnlyKeys("kept", "rotated", "lowered");
         assertThat(rules.accounts().get("kept").secret()).isEqualTo(Tokens.hash("secret"));
         assertThat(rules.accounts().get("rotated").secret()).isNotEqualTo(Tokens.hash("secret"));
+    }
+
+    @Test
+    void alsoThoseOfAnOldClusterThatRanUntilTheTakeover() {
+        addWriter("etl");
+        RuleEditor old = editor;
+        restore(backUp());
+        addWriter("new");
+        assertThat(book.current().join().accounts()).containsOnlyKeys("etl", "new");
+        old.remove(ADMIN, "etl");
+
+        ledger.propose(Takeover.of(ledger)).join();
+
+        Rules rules = book.current().join();
+        assertThat(rules.accounts()).containsOnlyKeys("new");
+        assertThat(rules.grants()).extracting(Grant::principal).containsExactly("new");
     }
 
     @Test
