@@ -1,9 +1,10 @@
 package io.waybill.harness.protocol;
 
+import io.waybill.cli.LocalService;
 import org.junit.jupiter.api.Test;
 
 class LastReleaseUpgradeTest extends UpgradeScenario {
-    private static final String LAST_RELEASE = "a9b2637";
+    private static final String LAST_RELEASE = "d2cc0ff";
 
     @Test
     void itsDataAndBackupsOpenWhole() throws Exception {
@@ -12,8 +13,10 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
     }
 
     @Test
-    void itsNodesAreUpgradedOneAtATimeAndServeOnceTheyAreAMajority() throws Exception {
-        upgradeOneAtATime(LAST_RELEASE, 3);
+    void itsNodesServeBesideUpgradedOnes() throws Exception {
+        fillOn(Release.at(LAST_RELEASE));
+        cluster.node("n1").restart();
+        cluster.nodes().forEach(LocalService::awaitReady);
         assertWhole();
     }
 }

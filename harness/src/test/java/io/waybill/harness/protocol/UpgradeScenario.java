@@ -105,7 +105,7 @@ abstract class UpgradeScenario {
         last.restart();
     }
 
-    private void fillOn(Release release) throws IOException, InterruptedException {
+    void fillOn(Release release) throws IOException, InterruptedException {
         Map<String, String> variables =
                 Map.of("WAYBILL_AUTH_ADMIN_SECRET", SECRET, "_JAVA_OPTIONS", "-Xmx512m -XX:TieredStopAtLevel=1");
         release.waybill(
