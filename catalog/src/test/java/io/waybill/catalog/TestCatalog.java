@@ -96,6 +96,12 @@ final class TestCatalog {
     private volatile Catalog borrower;
 
     TestCatalog() {
+        this(Duration.ZERO);
+    }
+
+    /** The ledger's time never steps back, so only a new one can be behind the nodes' clocks. */
+    TestCatalog(Duration ledgersLead) {
+        advance(ledgersLead);
         send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
     }
 

@@ -42,6 +42,7 @@ public interface Ledger {
     /**
      * For how long {@link #now} has stood still, or 0 unless that is over ten seconds. It does while nothing can be
      * committed, though {@link #sync} may succeed. After a long one it stays above 0 until {@link Standstills} has that.
+     * It is also above 0 while the machines may have been suspended.
      */
     default long standstillMillis() {
         return 0;

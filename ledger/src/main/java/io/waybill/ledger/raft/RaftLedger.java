@@ -127,7 +127,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     public long standstillMillis() {
         long now = now();
         // The store shows an entry's time a moment before its rows, and so before the record of a standstill.
-        return Math.max(replication.clock.standstillOf(now), Standstills.isLong(store.appliedMillis(), now) ? 1 : 0);
+        boolean mayBeStale = Standstills.isLong(store.appliedMillis(), now) || replication.clock.trailsAll();
+        return Math.max(replication.clock.standstillOf(now), mayBeStale ? 1 : 0);
     }
 
     @Override

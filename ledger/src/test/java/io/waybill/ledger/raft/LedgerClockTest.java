@@ -74,6 +74,27 @@ class LedgerClockTest {
     }
 
     @Test
+    void aSurveyFromBeforeAPauseDoesNotMakeItDoubtTheTime() {
+        run(10, 0, 0, 0);
+        nanos += Duration.ofSeconds(45).toNanos();
+        trueTime += 45_000;
+        run(1, -45_000, -45_000, -45_000);
+        run(2, 0, 0, 0);
+        assertThat(clock.now()).isBetween(trueTime - 100, trueTime);
+    }
+
+    @Test
+    void knowsThatItMayBeBehindUntilItFollowsALeapOfAll() {
+        run(10, 0, 0, 0);
+        run(10, DAY, DAY, 0);
+        assertThat(clock.trailsAll()).isFalse();
+        run(1, DAY, DAY, DAY);
+        assertThat(clock.trailsAll()).isTrue();
+        run(110, DAY, DAY, DAY);
+        assertThat(clock.trailsAll()).isFalse();
+    }
+
+    @Test
     void startingAmongWrongClocksTrustsANodeThatKeptRunning() {
         clock.follow(trueTime, true);
         run(100, 2 * DAY, 2 * DAY, 0);

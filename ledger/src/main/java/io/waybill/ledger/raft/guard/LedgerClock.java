@@ -54,7 +54,9 @@ public final class LedgerClock {
     private long majorityCalmAt;
     private long anyCalmAt;
     private boolean set;
+    private boolean wasPaused;
     private volatile boolean confirmed;
+    private volatile boolean trailsAll;
 
     /** The latest time that enough clocks showed for it to be the true one, whether or not this one followed. */
     private volatile long latestCredible;
@@ -79,6 +81,11 @@ public final class LedgerClock {
         return confirmed;
     }
 
+    /** Whether every voter that answers has leapt ahead, and this clock has yet to follow. */
+    public boolean trailsAll() {
+        return trailsAll;
+    }
+
     /** See {@link io.waybill.ledger.Ledger#standstillMillis}. */
     public long standstillOf(long time) {
         long standstill = lastRead - time;
@@ -94,7 +101,10 @@ public final class LedgerClock {
     public synchronized long now() {
         long nanos = nanoTime.getAsLong();
         millis += rate * NANOSECONDS.toMicros(Math.clamp(nanos - readAt, 0, MAX_COAST_NANOS)) / 1000;
-        set &= nanos - readAt <= MAX_COAST_NANOS;
+        if (nanos - readAt > MAX_COAST_NANOS) {
+            set = false;
+            wasPaused = true;
+        }
         readAt = nanos;
         lastRead = (long) millis;
         return lastRead;
@@ -153,7 +163,14 @@ public final class LedgerClock {
      * that voter's own clock, so it can hold a jump back but never cause one.
      */
     synchronized void observe(List<Long> wallClocks, int majority, OptionalLong referee) {
+        var _ = now();
+        if (wasPaused) { // This survey may be from before the pause, and would make the true time look like a leap.
+            wasPaused = false;
+            lastPassed = 0;
+            return;
+        }
         if (wallClocks.size() < majority) {
+            trailsAll = false;
             lastPassed = 0;
             majorityCalmAt = anyCalmAt = nanoTime.getAsLong();
             if (anyCalmAt - majorityHeardAt > MAX_COAST_NANOS) { // nothing checks its pace any more
@@ -181,6 +198,7 @@ public final class LedgerClock {
             set = true;
         }
         lastPassed = passed;
+        trailsAll = doubted && sorted.getFirst() > now() + LEAP_MILLIS;
         rate = now() > sorted.get(majority - 1) + TOLERANCE_MILLIS ? SLOW_RATE : 1;
     }
 
