@@ -4,6 +4,7 @@ import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -12,26 +13,123 @@ import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A branch has a run of several snapshots only if it has the last of them. */
+/** A branch has a run of several snapshots only if it has the last of them, and cannot take it on top of a part. */
 class HalfRunsTest extends OnOneTable {
     @BeforeEach
     void begin() {
         land(Prepared.append(table, file(table)));
     }
 
+    @Test
+    void aRunOfAnAppendAndACherryPickIsRefusedUntilAllOfItIsRolledBack() {
+        table.newAppend().appendFile(file(table)).stageOnly().commit();
+        long staged = Iterables.getLast(table.snapshots()).snapshotId();
+        long before = table.currentSnapshot().snapshotId();
+        Supplier<Prepared> job = () -> {
+            table.refresh();
+            return Prepared.of(table, draft -> {
+                append(draft, 1, "main");
+                draft.manageSnapshots().cherrypick(staged).commit();
+            });
+        };
+        // Waybill's clients name the run on a cherry-pick too.
+        Supplier<Reply> run = () -> {
+            ObjectNode request = job.get().request();
+            request.findValues("summary").forEach(it -> summary(1).forEach(((ObjectNode) it)::put));
+            return call(Operation.COMMIT_TABLE, request);
+        };
+        moveMain(TestCatalog.metadata(run.get()).currentSnapshot().parentId());
+
+        assertThat(run.get().status()).isEqualTo(422);
+        assertThat(Lake.live(table, "main")).hasSize(2);
+
+        moveMain(before);
+        assertThat(run.get().status()).isEqualTo(200);
+        table.refresh();
+        assertThat(Lake.live(table, "main")).hasSize(3);
+    }
+
+    @Test
+    void aPartIsKnownDaysAfterItHasExpiredAndStopsNoOtherRun() {
+        Snapshot last = inTwoSnapshots(1);
+        moveMain(last.parentId());
+        inTwoSnapshots(2);
+        expire(List.of(last.parentId(), last.snapshotId()));
+        catalog.advance(Duration.ofHours(60));
+
+        assertThat(run(1).status()).isEqualTo(422);
+        lands(3);
+    }
+
+    @Test
+    void aPartThatCameThroughAnotherBranchDoesNotPassForTheRest() {
+        Supplier<Prepared> job = () -> {
+            table.refresh();
+            return Prepared.of(table, draft -> {
+                draft.manageSnapshots().createBranch("work").commit();
+                append(draft, 1, "work");
+                draft.manageSnapshots()
+                        .fastForwardBranch("main", "work")
+                        .removeBranch("work")
+                        .commit();
+                append(draft, 1, "main");
+            });
+        };
+        Snapshot last = land(job.get()).snapshot();
+        moveMain(last.parentId());
+
+        assertThat(commit(job.get()).status()).isEqualTo(422);
+    }
+
+    @Test
+    void aPartThatOnlyDeletedIsMadeAgain() {
+        Snapshot last = land(Prepared.of(table, draft -> {
+                    DeleteFiles delete = draft.newDelete().deleteFromRowFilter(Expressions.alwaysTrue());
+                    summary(1).forEach(delete::set);
+                    delete.commit();
+                    append(draft, 1, "main");
+                }))
+                .snapshot();
+        moveMain(last.parentId());
+
+        lands(1);
+    }
+
+    @Test
+    void aRunIsPublishedByCherryPickingItsSnapshotsInTurn() {
+        land(Prepared.of(table, draft -> IntStream.range(0, 3).forEach(_ -> append(draft, 1, "audit"))));
+        table.refresh();
+        List<Long> parts = SnapshotUtil.ancestorIds(table.snapshot("audit"), table::snapshot)
+                .subList(0, 3);
+        table.newAppend().commit();
+
+        for (long part : parts.reversed()) {
+            table.manageSnapshots().cherrypick(part).commit();
+            assertThat(run(1).status()).isEqualTo(part == parts.getFirst() ? 200 : 422);
+        }
+
+        assertThat(Lake.live(table, "main")).hasSize(4);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"after the register", "before it", "before it, with a branch left behind"})
-    void aRegisteredRunLandsAgainIfItsLastSnapshotIsRolledBack(String when) {
+    void aRegisteredRunLandsAgainOnceAllOfItIsRolledBack(String when) {
+        long before = table.currentSnapshot().snapshotId();
         Snapshot last = inTwoSnapshots(1);
         if (when.endsWith("behind")) {
             table.manageSnapshots().createBranch("kept").commit();
@@ -45,12 +143,26 @@ class HalfRunsTest extends OnOneTable {
             moveMain(last.parentId());
         }
 
+        assertThat(run(1).status()).isEqualTo(422);
+        moveMain(before);
         long again = lands(1);
         isDone(run(1), again);
     }
 
     @Test
-    void soDoesOneThatTheFirstReleaseRegistered() {
+    void oneThatTheFirstReleaseRegisteredLandsAgainWithoutItsLastSnapshot() {
+        leaveAPartWithoutARecord();
+        lands(1);
+    }
+
+    @Test
+    @ExpectedToFail("Only the catalog that takes a run records its first part")
+    void aPartWithoutARecordIsNotMadeTwice() {
+        leaveAPartWithoutARecord();
+        assertThat(run(1).status()).isEqualTo(422);
+    }
+
+    private void leaveAPartWithoutARecord() {
         Snapshot last = inTwoSnapshots(1);
         registerAgain();
         long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
@@ -62,7 +174,6 @@ class HalfRunsTest extends OnOneTable {
 
         isDone(run(1), last.snapshotId());
         moveMain(last.parentId());
-        lands(1);
     }
 
     @Test
@@ -73,7 +184,7 @@ class HalfRunsTest extends OnOneTable {
         expire(List.of(last.snapshotId()));
         registerAgain();
 
-        lands(1);
+        assertThat(run(1).status()).isEqualTo(422);
     }
 
     @Test

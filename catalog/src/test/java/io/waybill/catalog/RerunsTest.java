@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -404,7 +405,6 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Within one request, two copies of a run are noticed only under one branch name")
     void norOneToMainAndOneToABranchThatItStartsFromThere() {
         long staged = land(prepare(Engine.WRITER, 1, null)).snapshot().snapshotId();
         long twin = land(prepare(Engine.WRITER, 1, null)).snapshot().snapshotId();
@@ -693,7 +693,6 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The run is looked for only on the branch that it dropped, so it lands again")
     void norDoesThatOfARunThatRolledBackThroughItsOwnBranch() {
         long good = lands(run(Engine.WRITER, 1));
         lands(run(Engine.WRITER, 2));
@@ -713,8 +712,73 @@ class RerunsTest extends OnOneTable {
         assertThat(SnapshotUtil.currentAncestorIds(fresh())).contains(later);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"two snapshots", "one that names no run", "a cherry-pick"})
+    void norIfMainGetsTheRunThrough(String how) {
+        long good = lands(run(Engine.WRITER, 1));
+        lands(run(Engine.WRITER, 2));
+        Supplier<Prepared> repair = () -> Prepared.of(fresh(), t -> {
+            t.manageSnapshots().createBranch("work", good).commit();
+            append(t, Engine.WRITER, 3, "work");
+            long first = t.snapshot("work").snapshotId();
+            switch (how) {
+                case "two snapshots" -> append(t, Engine.WRITER, 3, "work");
+                case "one that names no run" -> t.newAppend().toBranch("work").commit();
+                default -> {
+                    t.manageSnapshots().rollbackTo(good).commit();
+                    t.newAppend().commit();
+                    t.manageSnapshots().cherrypick(first).commit();
+                }
+            }
+            if (!how.equals("a cherry-pick")) {
+                t.manageSnapshots().replaceBranch(MAIN, "work").commit();
+            }
+            t.manageSnapshots().removeBranch("work").commit();
+        });
+        land(repair.get());
+        long later = lands(call(Operation.APPEND, appendOf(file(table))));
+
+        assertThat(commit(repair.get()).status()).isEqualTo(how.equals("two snapshots") ? 200 : 422);
+
+        assertThat(fresh().currentSnapshot().snapshotId()).isEqualTo(later);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {MAIN, "audit"})
+    void aRunThatOneOfItsBranchesHasLostDiscardsNothingOnTheOther(String kept) {
+        long good = lands(run(Engine.WRITER, 1));
+        long other = lands(run(Engine.SPARK, 1, "audit"));
+        Supplier<Prepared> publish = () -> Prepared.of(
+                        fresh(),
+                        t -> t.manageSnapshots().replaceBranch("audit", good).commit())
+                .then(t -> append(t, Engine.WRITER, 2, "audit"))
+                .then(t -> t.manageSnapshots().replaceBranch(MAIN, "audit").commit());
+        lands(commit(publish.get()));
+        long later = lands(run(Engine.SPARK, 2, kept));
+        fresh().manageSnapshots()
+                .replaceBranch(kept.equals(MAIN) ? "audit" : MAIN, other)
+                .commit();
+
+        assertThat(commit(publish.get()).status()).isEqualTo(422);
+
+        assertThat(fresh().snapshot(kept).snapshotId()).isEqualTo(later);
+    }
+
     @Test
-    @ExpectedToFail("The run is found on the audit branch's old head, though main lacks it, and gets 422")
+    void aRunThatWasRolledBackLandsAgainThoughABranchThatItMovesStillEndsInIt() {
+        long good = lands(run(Engine.WRITER, 1));
+        Supplier<Prepared> load = () -> prepare(Engine.WRITER, 2, MAIN)
+                .then(t -> t.manageSnapshots().replaceBranch("loaded", MAIN).commit());
+        lands(commit(load.get()));
+        fresh().manageSnapshots().rollbackTo(good).commit();
+
+        long again = lands(commit(load.get()));
+
+        isDone(commit(load.get()), again);
+        assertThat(Lake.live(fresh(), MAIN)).hasSize(2);
+    }
+
+    @Test
     void aPublishedRunThatWasRolledBackLandsAgainThroughItsAuditBranch() {
         lands(run(Engine.WRITER, 1));
         fresh().manageSnapshots().createBranch("audit").commit();
@@ -731,7 +795,6 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The rerun creates its branch at another snapshot, and gets 422")
     void theRerunOfARunThatCreatedPublishedAndDroppedItsBranchIsDone() {
         lands(run(Engine.WRITER, 1));
         Supplier<Prepared> publish = () -> Prepared.of(
@@ -744,6 +807,23 @@ class RerunsTest extends OnOneTable {
         long published = lands(commit(publish.get()));
 
         isDone(commit(publish.get()), published);
+    }
+
+    @Test
+    void butNotOneThatStartsItsBranchFurtherBack() {
+        LongFunction<Prepared> publishFrom = start -> Prepared.of(
+                        fresh(),
+                        t -> t.manageSnapshots().createBranch("work", start).commit())
+                .then(t -> append(t, Engine.WRITER, 2, "work"))
+                .then(t -> t.manageSnapshots()
+                        .replaceBranch(MAIN, "work")
+                        .removeBranch("work")
+                        .commit());
+        long published = lands(commit(publishFrom.apply(lands(run(Engine.WRITER, 1)))));
+        long later = lands(run(Engine.WRITER, 3));
+
+        assertThat(commit(publishFrom.apply(published)).status()).isEqualTo(422);
+        isDone(commit(publishFrom.apply(later)), published);
     }
 
     @ParameterizedTest

@@ -60,6 +60,8 @@ public final class Extras {
             case MetadataUpdate.SetDefaultSortOrder set -> set.sortOrderId() == table.defaultSortOrderId();
             case MetadataUpdate.SetProperties set ->
                 table.properties().entrySet().containsAll(set.updated().entrySet());
+            case MetadataUpdate.SetSnapshotRef ref ->
+                earlier.stream().anyMatch(it -> it.idle().test(ref));
             // The original found no rows to discard.
             case MetadataUpdate.RemoveSnapshotRef ref ->
                 ref.name().equals(SnapshotRef.MAIN_BRANCH)

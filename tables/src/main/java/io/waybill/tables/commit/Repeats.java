@@ -2,8 +2,7 @@ package io.waybill.tables.commit;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
@@ -36,22 +35,12 @@ import org.jspecify.annotations.Nullable;
 /** Recognises one table's change when it comes again without its key, and records what that takes. */
 public final class Repeats {
     private static final int MAX_CHAINED_PICKS = 16;
+    private static final int MAX_RUNS_IN_A_CHAIN = 1000;
 
     private final List<Addition> additions;
     private final List<String> statisticsFiles;
     private final String principal;
-
-    /** The branches that the request points at existing snapshots before it adds its own, as a rollback does. */
-    private final Map<String, Long> startingPoints = new HashMap<>();
-
-    /** Those that it removes first, as REPLACE TABLE does. */
-    private final Set<String> cleared = new HashSet<>();
-
-    /** Those that it leaves removed, as when it publishes a branch of its own. */
-    private final Set<String> dropped = new HashSet<>();
-
-    /** By snapshot id: the branches that the request points at it. */
-    private final SetMultimap<Long, String> destinations = HashMultimap.create();
+    private final Moves moves;
 
     /** Whether the catalog finds the parent, as for an append. Otherwise a snapshot that names none has none. */
     private final boolean choosesParent;
@@ -66,8 +55,9 @@ public final class Repeats {
      *
      * @param whole whether it landed where the request wants it
      * @param extras what else was done then
+     * @param idle the updates that it words otherwise only because it has landed
      */
-    public record Earlier(Receipt receipt, boolean whole, List<Long> extras) {}
+    public record Earlier(Receipt receipt, boolean whole, List<Long> extras, Predicate<MetadataUpdate> idle) {}
 
     /** @param principal the sender's identity, or empty on an open cluster */
     public Repeats(Change change, String principal) {
@@ -75,27 +65,7 @@ public final class Repeats {
         this.statisticsFiles = change.statisticsFiles();
         this.principal = principal;
         this.choosesParent = change.updates().isEmpty();
-        for (MetadataUpdate update : change.updates()) {
-            if (update instanceof MetadataUpdate.AddSnapshot) {
-                break;
-            } else if (update instanceof MetadataUpdate.SetSnapshotRef ref) {
-                startingPoints.put(ref.name(), ref.snapshotId());
-            } else if (update instanceof MetadataUpdate.RemoveSnapshotRef ref) {
-                cleared.add(ref.name());
-            }
-        }
-        Map<String, Long> heads = new HashMap<>();
-        for (MetadataUpdate update : change.updates()) {
-            if (update instanceof MetadataUpdate.SetSnapshotRef ref
-                    && ref.type().equalsIgnoreCase("branch")) {
-                heads.put(ref.name(), ref.snapshotId());
-                dropped.remove(ref.name());
-            } else if (update instanceof MetadataUpdate.RemoveSnapshotRef ref) {
-                heads.remove(ref.name());
-                dropped.add(ref.name());
-            }
-        }
-        heads.forEach((branch, snapshotId) -> destinations.put(snapshotId, branch));
+        this.moves = new Moves(change.updates(), additions);
         for (Addition addition : additions) {
             additionsById.put(addition.snapshotId(), addition);
             bases.put(addition.snapshotId(), bases.getOrDefault(addition.parentId(), addition.parentId()));
@@ -180,18 +150,24 @@ public final class Repeats {
                 if (before != null
                         && Stream.of(before, addition)
                                 .anyMatch(it -> picked(table, it).contains(run))) {
-                    throw Refusal.alreadyCommitted(run.describe() + " is in the commit twice", null);
+                    throw twice(run);
                 }
             }
         }
-        if (!choosesParent && runs.stream().anyMatch(own -> !own.isEmpty())) {
+        if (runs.stream().anyMatch(own -> !own.isEmpty())) {
             requireNewToParents(table);
         }
+        Set<Map.Entry<Run, String>> begun = new HashSet<>();
         for (int i = 0; i < additions.size(); i++) {
             Addition addition = additions.get(i);
-            List<Run> completed = runs.get(i).stream()
-                    .filter(run -> addition.equals(completedBy.get(on(run, addition))))
-                    .toList();
+            List<Run> completed = new ArrayList<>();
+            for (Run run : runs.get(i)) {
+                if (addition.equals(completedBy.get(on(run, addition)))) {
+                    completed.add(run);
+                } else if (RunParts.counts(run, addition) && begun.add(on(run, addition))) {
+                    completed.add(RunParts.of(run));
+                }
+            }
             Origin origin = new Origin(addition.branch(), extras, completed);
             record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());
         }
@@ -201,13 +177,17 @@ public final class Repeats {
     private void requireNewToParents(Lineage table) {
         Lineage before = new Lineage(table.tableId(), table.rows().before());
         Map<Long, @Nullable Long> landedOn = new HashMap<>();
+        Map<Long, Map<Run, Boolean>> carried = new HashMap<>();
         for (Addition addition : additions) {
             SnapshotInfo added = table.snapshot(addition.snapshotId());
             Long parent = added == null ? addition.parentId() : added.parentId();
             Long base = landedOn.getOrDefault(parent, parent);
             landedOn.put(addition.snapshotId(), base);
-            Earlier earlier =
-                    base == null || base.equals(headFor(before, addition)) ? null : rerun(table, addition, base);
+            carried.put(addition.snapshotId(), carry(table, addition, carried.getOrDefault(parent, Map.of())));
+            named(addition).flatMap(Repeats::withAnyones).forEach(run -> RunParts.requireNone(table, run, base));
+            Earlier earlier = choosesParent || base == null || base.equals(headFor(before, addition))
+                    ? null
+                    : rerun(table, addition, base);
             if (earlier != null) {
                 throw Refusal.alreadyCommitted(
                         "Snapshot %d repeats the run of its ancestor %d"
@@ -215,6 +195,36 @@ public final class Repeats {
                         null);
             }
         }
+    }
+
+    /**
+     * Adds a snapshot's runs to those of its ancestors in the request, whatever their branches are called.
+     *
+     * @param inherited for each run, whether it came by a cherry-pick, and so is whole
+     */
+    private Map<Run, Boolean> carry(Lineage table, Addition addition, Map<Run, Boolean> inherited) {
+        Map<Run, Boolean> runs = new HashMap<>(inherited);
+        named(addition).forEach(run -> {
+            if (runs.getOrDefault(run, false)) {
+                throw twice(run);
+            }
+            runs.put(run, false);
+        });
+        for (Run run : picked(table, addition)) {
+            if (inherited.containsKey(run)) {
+                throw twice(run);
+            }
+            runs.put(run, true);
+        }
+        if (runs.size() > MAX_RUNS_IN_A_CHAIN) {
+            throw new Refusal(
+                    Problem.TOO_LARGE, "One commit can put at most " + MAX_RUNS_IN_A_CHAIN + " runs on a branch");
+        }
+        return runs.equals(inherited) ? inherited : runs;
+    }
+
+    private static Refusal twice(Run run) {
+        return Refusal.alreadyCommitted(run.describe() + " is in the commit twice", null);
     }
 
     /** For a request without a key. An append that names no snapshot and no run has only its files to be known by. */
@@ -242,14 +252,13 @@ public final class Repeats {
             Addition.Files files = addition.files().get();
             removed.addAll(files.removed());
             // After a conflict the writer must be free to try again with a file that it moves, or another branch has.
-            Long head =
-                    cleared.contains(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
+            Long head = moves.clears(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
             FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
             if (otherwise.problem() != Problem.CONFLICT) {
                 requireUnencrypted(table, head, otherwise);
                 FileGuard.requireUnseen(table, files.added());
                 OtherBranches.requireNone(table, ledger.rows(), files.added(), otherwise, ledger.now());
-            } else if (cleared.contains(SnapshotRef.MAIN_BRANCH)) {
+            } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
                 requireNoneReplaced(table, files.added(), otherwise, ledger.now());
             }
         }
@@ -317,23 +326,48 @@ public final class Repeats {
         if (landed != null) {
             return resent(table, addition, landed);
         }
-        String branch = addition.branch();
-        Long left = branch != null && startingPoints.containsKey(branch) ? table.headOf(branch) : null;
-        boolean movesAgain = left != null && mayHaveMoved(table, addition, left);
-        return rerun(table, addition, movesAgain ? left : headFor(table, addition));
+        Long left = named(addition).findAny().isEmpty() ? null : leftWithRun(table, addition);
+        return rerun(table, addition, left != null ? left : headFor(table, addition));
     }
 
     /**
-     * Whether the head has the addition's run, and moving the branch may be a part of that run, which would undo itself
-     * and all that came since. A move that changed nothing is not sent, so a sender that states steps is given no redo.
+     * The present head of a branch that has the addition's run and that the request would move, undoing the run and all
+     * that came since. Null if there is none, or if another of the run's branches has lost it and nothing came since.
      */
-    private boolean mayHaveMoved(Lineage table, Addition addition, long head) {
+    private @Nullable Long leftWithRun(Lineage table, Addition addition) {
+        String own = addition.branch();
+        Set<String> destinations = moves.destinationsOf(addition);
+        Long left = null;
+        boolean cameSince = false;
+        for (String branch : own == null ? destinations : Sets.union(Set.of(own), destinations)) {
+            Long head = table.headOf(branch);
+            Receipt first = branch.equals(own) && moves.startOf(own) == null ? null : receiptOf(table, addition, head);
+            if (head != null && first != null && mayHaveMoved(table, first)) {
+                left = left != null ? left : head;
+                cameSince |= head != first.snapshotId();
+            }
+        }
+        boolean isRedo = left != null
+                && !cameSince
+                && destinations.stream().anyMatch(branch -> receiptOf(table, addition, table.headOf(branch)) == null);
+        return isRedo ? null : left;
+    }
+
+    /**
+     * Whether moving a branch may be a part of the run that landed so. A move that changed nothing is not sent, so a
+     * sender that states steps is given no redo.
+     */
+    private boolean mayHaveMoved(Lineage table, Receipt first) {
+        return statesSteps() || !Origin.of(table, first.snapshotId()).extras().isEmpty();
+    }
+
+    private @Nullable Receipt receiptOf(Lineage table, Addition addition, @Nullable Long head) {
         return named(addition)
                 .flatMap(Repeats::withAnyones)
                 .map(run -> new Runs(table).receiptOf(run, head))
                 .filter(Objects::nonNull)
-                .anyMatch(first -> statesSteps()
-                        || !Origin.of(table, first.snapshotId()).extras().isEmpty());
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable Earlier rerun(Lineage table, Addition addition, @Nullable Long head) {
@@ -353,13 +387,14 @@ public final class Repeats {
                                     + " asked for all that this one does. This one was not applied",
                             receipt);
                 }
-                boolean branchIsAsAsked = addition.branch() == null
-                        || dropped.contains(addition.branch())
-                        || table.headOf(addition.branch()) != null;
-                boolean published = destinations.get(addition.snapshotId()).stream()
-                        .filter(branch -> !branch.equals(addition.branch()))
-                        .allMatch(branch -> runs.receiptOf(run, table.headOf(branch)) != null);
-                return new Earlier(receipt, branchIsAsAsked && published, first.extras());
+                // What a rollback left of a run that spans two branches may be only this snapshot's forerunner.
+                boolean whole = !moves.feeds(first.branch(), addition.branch())
+                        && moves.destinationsOf(addition).stream()
+                                .allMatch(branch -> receiptOf(table, addition, table.headOf(branch)) != null)
+                        && (addition.branch() == null
+                                || moves.drops(addition.branch())
+                                || receiptOf(table, addition, table.headOf(addition.branch())) != null);
+                return new Earlier(receipt, whole, first.extras(), moves.detourOf(addition, table));
             }
         }
         for (Run run : picked.stream().flatMap(Repeats::withAnyones).toList()) {
@@ -391,13 +426,14 @@ public final class Repeats {
         boolean whole = addition.branch() == null
                 || addition.branch().equals(origin.branch())
                 || table.isAncestor(landed, table.headOf(addition.branch()));
-        return new Earlier(landed.receipt(), whole, origin.extras());
+        return new Earlier(landed.receipt(), whole, origin.extras(), _ -> false);
     }
 
     /** The snapshot whose history an addition would join. A new branch starts from its parent. */
     private @Nullable Long headFor(Lineage table, Addition addition) {
         String branch = addition.branch();
-        Long head = branch == null ? null : startingPoints.getOrDefault(branch, table.headOf(branch));
+        Long start = moves.startOf(branch);
+        Long head = branch == null || start != null ? start : table.headOf(branch);
         if (head != null) {
             return head;
         }
