@@ -8,6 +8,5 @@
 | With half of a lower run at the head, a forgotten run landed twice | `UnrecordedRuns` took any snapshot without a record for one of the first storage format | It goes only by snapshots on that format's lines | `halfOfALowerRunDoesNotLetAForgottenOneLandTwice` |
 
 - **Cost:** in a table from another catalog, a whole run whose child names it again counts only from that child on.
-- **Not fixed:** if the last snapshot was rolled back and had expired before the register, the file shows no child, and the half still counts.
-  The original table knows better, but is only asked after the runs are recorded, and a record cannot be taken back.
+- **Left over:** [a last snapshot that had expired](half-a-run-whose-rest-has-expired.md) before the register.
   Tables that earlier releases registered with records keep those.

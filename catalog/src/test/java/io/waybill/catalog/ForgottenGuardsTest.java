@@ -4,15 +4,10 @@ import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.catalog.names.Names;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.Edit;
 import io.waybill.protocol.Headers;
-import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -52,12 +47,7 @@ class ForgottenGuardsTest extends OnOneTable {
         long first = lands(1);
         long second = lands(2);
         registerAgain();
-        long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
-        List<Edit> unknown = Stream.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.LATEST_RUNS)
-                .<Edit>map(kind ->
-                        new Edit.DeleteRange(kind.of(id).pack(), kind.of(id).packEnd()))
-                .toList();
-        catalog.ledger.propose(new Command(null, List.of(), unknown)).join();
+        forgetRuns();
 
         assertThat(run(2).headers()).containsEntry(Headers.SNAPSHOT_ID, "" + second);
         table.refresh();
@@ -74,14 +64,10 @@ class ForgottenGuardsTest extends OnOneTable {
         lands(1);
         land(Prepared.append(table, file(table)));
         expireAllButHead();
-        String file = TestCatalog.json(call(Operation.UNREGISTER_TABLE, ""))
-                .get("metadata-location")
-                .asText();
+        String file = unregisterTheTable();
         catalog.advance(Duration.ofHours(26));
         catalog.owner.sweep(_ -> true);
-        TestCatalog.metadata(call(
-                Operation.REGISTER_TABLE,
-                "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(NAME.name(), file)));
+        registerUnderItsName(file);
 
         run(1);
 

@@ -5,17 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
-import io.waybill.catalog.names.Names;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.Edit;
 import io.waybill.protocol.Headers;
-import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.Snapshot;
@@ -165,19 +160,13 @@ class HalfRunsTest extends OnOneTable {
     private void leaveAPartWithoutARecord() {
         Snapshot last = inTwoSnapshots(1);
         registerAgain();
-        long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
-        List<Edit> unknown = Stream.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.LATEST_RUNS)
-                .<Edit>map(kind ->
-                        new Edit.DeleteRange(kind.of(id).pack(), kind.of(id).packEnd()))
-                .toList();
-        catalog.ledger.propose(new Command(null, List.of(), unknown)).join();
+        forgetRuns();
 
         isDone(run(1), last.snapshotId());
         moveMain(last.parentId());
     }
 
     @Test
-    @ExpectedToFail("A metadata file does not show that a snapshot's run went on in a child that has expired")
     void alsoIfThatSnapshotExpiredBeforeTheRegister() {
         Snapshot last = inTwoSnapshots(1);
         moveMain(last.parentId());
@@ -185,6 +174,20 @@ class HalfRunsTest extends OnOneTable {
         registerAgain();
 
         assertThat(run(1).status()).isEqualTo(422);
+    }
+
+    @Test
+    @ExpectedToFail("A metadata file does not show that a snapshot's run went on in a child that has expired")
+    void alsoIfItsTableIsErasedByThen() {
+        Snapshot last = inTwoSnapshots(1);
+        moveMain(last.parentId());
+        expire(List.of(last.snapshotId()));
+        String file = unregisterTheTable();
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner.sweep(_ -> true);
+        registerUnderItsName(file);
+
+        assertThat(run(1).headers()).doesNotContainEntry(Headers.SNAPSHOT_ID, "" + last.parentId());
     }
 
     @Test

@@ -1,7 +1,13 @@
 package io.waybill.catalog;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.tables.state.RowKind;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
@@ -49,11 +55,29 @@ abstract class OnOneTable {
         return TestCatalog.appendOf(table.spec(), file);
     }
 
+    /** Leaves the table as the first release would have registered it, with no lines and no records of runs. */
+    void forgetRuns() {
+        long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+        List<Edit> unknown = Stream.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.LATEST_RUNS)
+                .<Edit>map(kind ->
+                        new Edit.DeleteRange(kind.of(id).pack(), kind.of(id).packEnd()))
+                .toList();
+        catalog.ledger.propose(new Command(null, List.of(), unknown)).join();
+    }
+
     /** Unregisters the table and registers its last metadata file. */
     void registerAgain() {
-        String file = TestCatalog.json(call(Operation.UNREGISTER_TABLE, ""))
+        registerUnderItsName(unregisterTheTable());
+    }
+
+    /** Returns its last metadata file. */
+    String unregisterTheTable() {
+        return TestCatalog.json(call(Operation.UNREGISTER_TABLE, ""))
                 .get("metadata-location")
                 .asText();
+    }
+
+    void registerUnderItsName(String file) {
         TestCatalog.metadata(call(
                 Operation.REGISTER_TABLE,
                 "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(NAME.name(), file)));

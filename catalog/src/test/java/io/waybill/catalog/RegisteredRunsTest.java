@@ -213,6 +213,15 @@ class RegisteredRunsTest extends OnOneTable {
         assertThat(run(1, "audit").status()).isEqualTo(422);
     }
 
+    @Test
+    void aRunOfWhichTheFirstReleaseKeptNoRecordIsNotTakenForAHalf() {
+        long first = lands(1, "main");
+        forgetRuns();
+        registerAgain();
+
+        isDone(run(1, "main"), first);
+    }
+
     private long expiredRunOnAudit() {
         land(Prepared.append(table, file(table)));
         long first = lands(1, "audit");

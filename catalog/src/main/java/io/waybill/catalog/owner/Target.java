@@ -216,14 +216,12 @@ final class Target {
     }
 
     /** A confined caller gets only those of a table that has had the name, and so has been under its grant. */
-    private void inheritRuns(Draft registered, Rows rows) {
+    private List<Lineage> originals(String uuid, Rows rows) {
         List<Long> named = FormerName.tables(rows, change.name());
-        List<Long> originals = Uuids.tables(
-                        rows, registered.definition().metadata().uuid())
-                .stream()
+        List<Long> originals = Uuids.tables(rows, uuid).stream()
                 .filter(id -> !caller.confined() || id.equals(namedId) || named.contains(id))
                 .toList();
-        lineages(originals, rows).forEach(original -> RegisteredRuns.inherit(registered, original, rows));
+        return lineages(originals, rows).toList();
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */
@@ -240,10 +238,11 @@ final class Target {
         }
         if (creates()) {
             Names.requireValid(transaction, name);
+            draft.findOriginalsBy(uuid -> originals(uuid, transaction.uncheckedRows()));
         }
         change().applyTo(draft, uploads);
         if (creates() && repeats.snapshots() == 0 && draft.lastSerial() > 0) {
-            inheritRuns(draft, transaction.uncheckedRows());
+            draft.originals().forEach(original -> RegisteredRuns.inherit(draft, original, transaction.uncheckedRows()));
         }
         if (caller.key() == null) {
             repeats.requireNoResend(draft);

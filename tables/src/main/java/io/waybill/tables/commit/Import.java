@@ -133,14 +133,18 @@ public final class Import implements Change {
         Lineage table = draft.lineage();
         Map<Long, String> branches = branches();
         HalfRuns halves = new HalfRuns(snapshots.stream());
+        List<Lineage> originals = snapshots.isEmpty() ? List.of() : draft.originals();
         read.samples().forEach(file -> Footprint.addFile(draft, file));
         for (SnapshotInfo snapshot : snapshots) {
             long id = snapshot.id();
             draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()));
             Footprint.adopt(table.rows(), draft.tableId(), snapshot.manifestList());
             FileGuard.note(draft, snapshot, read.addedBy(id), read.removedBy(id));
-            List<Run> runs =
-                    halves.completedBy(id, Repeats.runsOf(table, snapshot.summary(), () -> read.ofFlinkCommit(id), ""));
+            List<Run> runs = halves
+                    .completedBy(id, Repeats.runsOf(table, snapshot.summary(), () -> read.ofFlinkCommit(id), ""))
+                    .stream()
+                    .filter(run -> originals.stream().noneMatch(it -> RegisteredRuns.isAHalfIn(it, id, run)))
+                    .toList();
             long at = Math.clamp(snapshot.timestampMillis(), 0, draft.nowMillis());
             Repeats.record(table, id, snapshot.summary(), new Origin(branches.get(id), List.of(), runs), at);
         }

@@ -56,6 +56,19 @@ public final class RegisteredRuns {
                 .toList();
     }
 
+    /** A metadata file does not show that a snapshot's run went on in a child that has expired, but its table does. */
+    static boolean isAHalfIn(Lineage original, long snapshotId, Run run) {
+        if (run.kind() != Run.Kind.WRITER
+                || Origin.of(original, snapshotId).runs().stream()
+                        .anyMatch(it -> it.of("").equals(run.of("")))) {
+            return false;
+        }
+        SnapshotInfo theirs = original.snapshot(snapshotId);
+        return theirs != null
+                && run.equals(WriterSequence.runIn(theirs.summary(), ""))
+                && !original.ancestry().predatesLines(snapshotId);
+    }
+
     private static boolean passedForAHalf(Lineage table, SnapshotInfo snapshot) {
         Run named = WriterSequence.runIn(snapshot.summary(), "");
         return named != null && !Origin.of(table, snapshot.id()).runs().contains(named);

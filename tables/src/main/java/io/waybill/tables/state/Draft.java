@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
@@ -70,6 +71,7 @@ public final class Draft {
     private boolean mainMoved;
     private boolean rebased;
     private @Nullable String adoptedFile;
+    private Function<String, List<Lineage>> tablesByUuid = _ -> List.of();
 
     /** @param table the version to build on, or null for a new table */
     public Draft(long tableId, @Nullable TableState table, Overlay rows, long stamp, long nowMillis) {
@@ -104,6 +106,16 @@ public final class Draft {
 
     public boolean isNew() {
         return base.version() == 0;
+    }
+
+    /** Tells a new table where to look for those that it may be a copy of. */
+    public void findOriginalsBy(Function<String, List<Lineage>> uuid) {
+        tablesByUuid = uuid;
+    }
+
+    /** The tables that a new one, once it is defined, is a copy of. */
+    public List<Lineage> originals() {
+        return tablesByUuid.apply(definition().metadata().uuid());
     }
 
     /** Gives a new table's first version, and so its metadata file, a number other than 1. */
