@@ -323,7 +323,7 @@ public final class Decider {
         }
         Parallel.await(ledger.sync());
         if (ledger.standstillMillis() > 0) {
-            throw new UnavailableException("The log has committed nothing since %s: check storage and the voters"
+            throw new UnavailableException("The ledger's time, %s, is not current: check storage and the voters"
                     .formatted(Instant.ofEpochMilli(ledger.now())));
         }
         long lag = ledger.possibleLagMillis();
