@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.HistoryWalk;
+import io.waybill.tables.cleanup.MissingFiles;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
@@ -26,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tables whose current snapshot was expired or purged after the backup that this cluster was restored from.
- * Whoever deletes a snapshot's data files deletes its list too. The catalog deletes only its own manifests and lists.
+ * An expiry takes its list or a manifest. A purge after an expiry may leave those, and take only the data files.
  */
 final class RestoredTables {
     private static final int MAX_REMEMBERED = 100_000;
     /** A load needs no storage otherwise, so after this it is served, and the search goes on. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
+    /** More than the catalog lets a writer's clock move a table's own times ahead. */
+    private static final Duration MAX_LEAD = Duration.ofMinutes(1);
 
     private final Ledger ledger;
     private final Warehouse warehouse;
@@ -47,7 +50,7 @@ final class RestoredTables {
         this.waits = waits;
     }
 
-    /** The list or a manifest of the current snapshot, if that is from before the restore and the file is known to be gone. */
+    /** A file of the current snapshot, if that is from before the restore and the file is known to be gone. */
     @Nullable
     String lostList(TableState table) {
         if (ledger.restoredAtMillis() == 0) {
@@ -85,7 +88,15 @@ final class RestoredTables {
         ids.add(headOf(table, SnapshotRef.MAIN_BRANCH));
         additions.forEach(it -> ids.add(it.parentId() != null ? it.parentId() : headOf(table, it.branch())));
         return table.heads().stream()
-                .filter(head -> ids.contains(head.id()) && head.timestampMillis() < ledger.restoredAtMillis());
+                .filter(head -> ids.contains(head.id()) && mayBeFromBefore(table, head));
+    }
+
+    /** A snapshot's time is its writer's word, and may be ahead. The table's own times show when it had landed. */
+    private boolean mayBeFromBefore(TableState table, SnapshotInfo head) {
+        boolean isMains = Long.valueOf(head.id()).equals(headOf(table, SnapshotRef.MAIN_BRANCH));
+        long landedBy = isMains ? table.head().loggedAtMillis() : table.head().updatedAtMillis();
+        long time = head.timestampMillis() <= landedBy ? head.timestampMillis() : landedBy - MAX_LEAD.toMillis();
+        return time < ledger.restoredAtMillis();
     }
 
     private static @Nullable Long headOf(TableState table, @Nullable String branch) {
@@ -99,7 +110,7 @@ final class RestoredTables {
         }
         // By list and not by table, since a rollback can bring back a snapshot that has lost files.
         String list = current.manifestList();
-        CompletableFuture<Optional<String>> search = searches.get(list, _ -> search(Stream.of(current)));
+        CompletableFuture<Optional<String>> search = searches.get(list, _ -> search(current));
         return search.whenComplete((found, failure) -> {
             if (failure != null || found.isPresent()) {
                 searches.asMap().remove(list, search); // Storage, or the file, may come back.
@@ -107,12 +118,13 @@ final class RestoredTables {
         });
     }
 
-    private CompletableFuture<Optional<String>> search(Stream<SnapshotInfo> current) {
+    private CompletableFuture<Optional<String>> search(SnapshotInfo current) {
         AtomicReference<Optional<String>> lost = new AtomicReference<>(Optional.empty());
         return warehouse
                 .parallel()
-                .start(() -> lost.set(HistoryWalk.check(current, warehouse).orThrow().broken().values().stream()
-                        .findAny()))
+                .start(() -> lost.set(HistoryWalk.check(Stream.of(current), warehouse).orThrow().broken().values().stream()
+                        .findAny()
+.or(() -> Optional.ofNullable(MissingFiles.ifDataIsGone(current, warehouse)))))
                 .thenApply(_ -> requireNonNull(lost.get()));
     }
 }

@@ -89,6 +89,35 @@ class BrokenSnapshotsTest extends OnOneTable {
         assertThat(Footprint.unknown(catalog.ledger.rows(), 1)).hasSize(how.equals("register") ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"InvalidObjectState, true, 204", "InvalidObjectState, false, 204", "SlowDown, true, 503"})
+    void norDoesAnArchivedTagKeepOneFromBeingUndropped(String error, boolean list, int status) {
+        archiveATag(error, list);
+        call(Operation.DROP_TABLE, "");
+
+        assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(status);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUndropStillLooksForTheOtherFiles(boolean list) {
+        DataFile file = Lake.file(table);
+        land(Prepared.append(table, file));
+        archiveATag("InvalidObjectState", list);
+        call(Operation.DROP_TABLE, "");
+        catalog.io.deleteFile(file.location());
+
+        assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(422);
+    }
+
+    @Test
+    @ExpectedToFail("A register must know every live file of its refs, to keep the table from those that a purge is deleting")
+    void norFromBeingRegistered() {
+        archiveATag("InvalidObjectState", true);
+
+        bringBack("register");
+    }
+
     /** A failure that may pass is waited out, since the files of a sink's last commits are what shows their reruns. */
     @ParameterizedTest
     @CsvSource({"InvalidObjectState, 200, 200", "InvalidObjectState, 0, 503", "SlowDown, 200, 503"})
@@ -310,6 +339,15 @@ class BrokenSnapshotsTest extends OnOneTable {
     private Snapshot append(Map<String, String> summary) {
         land(Prepared.append(table, summary, Lake.files(table, 1)));
         return table.currentSnapshot();
+    }
+
+    private void archiveATag(String error, boolean list) {
+        Snapshot tagged = append(Map.of());
+        String archived = list ? tagged.manifestListLocation() : ownManifest(tagged);
+        table.manageSnapshots().createTag("year-end", tagged.snapshotId()).commit();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        catalog.advance(Duration.ofDays(200));
+        catalog.unopenable.put(archived, error);
     }
 
     private String ownManifest(Snapshot snapshot) {

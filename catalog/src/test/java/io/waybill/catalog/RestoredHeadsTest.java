@@ -1,13 +1,19 @@
 package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored table whose heads lack files, or get them back. */
 class RestoredHeadsTest extends OnOneTable {
@@ -78,6 +84,111 @@ class RestoredHeadsTest extends OnOneTable {
                         .status())
                 .isEqualTo(503);
         assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "audit"})
+    void aHeadThatIsDatedAheadIsSearchedToo(String branch) {
+        catalog.io.deleteFile(manifestDatedAhead(branch));
+        restore();
+        catalog.advance(Duration.ofHours(9));
+
+        assertThat(appendTo(branch)).isEqualTo(503);
+    }
+
+    /** The table's own times follow the writer's for a few seconds. */
+    @Test
+    void alsoIfTheRestoreFollowsItAtOnce() {
+        catalog.io.deleteFile(manifestDatedAhead("main"));
+        catalog.advance(Duration.ofSeconds(1));
+        catalog.owner = catalog.newNode(catalog.asRestored());
+
+        assertThat(appendTo("main")).isEqualTo(503);
+    }
+
+    @Test
+    void alsoOnceTheTableHasChanged() {
+        catalog.io.deleteFile(manifestDatedAhead("main"));
+        restore();
+        changeAProperty();
+
+        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+    }
+
+    @Test
+    @ExpectedToFail("Only main's log says when a snapshot landed")
+    void alsoThatOfABranch() {
+        catalog.io.deleteFile(manifestDatedAhead("audit"));
+        restore();
+        changeAProperty();
+
+        assertThat(appendTo("audit")).isEqualTo(503);
+    }
+
+    @Test
+    void oneThatHasLostItsDataIsRefusedUntilThatIsBack() throws IOException {
+        byte[] content = takeAway(live.location());
+        restore();
+
+        assertThat(appendTo("main")).isEqualTo(503);
+        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+
+        catalog.io.addFile(live.location(), content);
+        assertThat(appendTo("main")).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("A restored cluster stops looking for data files at the first that it finds")
+    void alsoIfItHasLostOnlySome() {
+        land(Prepared.append(table, Lake.file(table)));
+        catalog.io.deleteFile(live.location());
+        restore();
+
+        assertThat(appendTo("main")).isEqualTo(503);
+    }
+
+    @Test
+    void oneThatWasEmptiedHasLostNothing() {
+        table.newDelete().deleteFile(live).commit();
+        catalog.io.deleteFile(live.location());
+        restore();
+
+        assertThat(appendTo("main")).isEqualTo(200);
+    }
+
+    @Test
+    void norHasOneWhoseManifestIsArchived() {
+        restore();
+        catalog.unopenable.put(manifest, "InvalidObjectState");
+
+        assertThat(commit(Prepared.append(table)).status()).isEqualTo(200);
+    }
+
+    private String manifestDatedAhead(String branch) {
+        table.manageSnapshots().createBranch("audit").commit();
+        Prepared append = Prepared.of(
+                table,
+                draft -> draft.newFastAppend()
+                        .appendFile(Lake.file(table))
+                        .toBranch(branch)
+                        .commit());
+        ObjectNode request = append.request();
+        snapshotIn(request)
+                .put("timestamp-ms", catalog.ledger.now() + Duration.ofHours(8).toMillis());
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, request));
+        table.refresh();
+        return table.snapshot(branch).allManifests(catalog.io).getFirst().path();
+    }
+
+    private void changeAProperty() {
+        catalog.advance(Duration.ofHours(1));
+        String change = "{\"requirements\": [], \"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": \"b\"}}]}";
+        assertThat(call(Operation.COMMIT_TABLE, change).status()).isEqualTo(200);
+    }
+
+    private int appendTo(String branch) {
+        return call(Operation.APPEND, appendOf(Lake.file(table)).put("branch", branch))
+                .status();
     }
 
     private byte[] takeAway(String file) throws IOException {

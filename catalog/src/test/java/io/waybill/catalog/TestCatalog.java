@@ -65,12 +65,24 @@ final class TestCatalog {
     final List<String> reads = Collections.synchronizedList(new ArrayList<>());
     final AtomicInteger writes = new AtomicInteger();
     volatile Consumer<String> beforeRead = _ -> {};
+    /** By file, the error for whoever opens it. Its length can still be asked for, as in an archive. */
+    final Map<String, String> unopenable = new ConcurrentHashMap<>();
+
     final InMemoryFileIO io = new InMemoryFileIO() {
         @Override
         public InputFile newInputFile(String location) {
             reads.add(location);
             beforeRead.accept(location);
-            return super.newInputFile(location);
+            InputFile file = super.newInputFile(location);
+            String error = unopenable.get(location);
+            return error == null
+                    ? file
+                    : Reflection.newProxy(InputFile.class, (_, method, arguments) -> {
+                        if (method.getName().equals("newStream")) {
+                            throw new IllegalStateException(error);
+                        }
+                        return method.invoke(file, arguments);
+                    });
         }
 
         @Override

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Looks for every live file of any number of manifests, a few megabytes of them at a time. */
@@ -25,12 +26,23 @@ public final class LiveFileSearch {
 
     private final Warehouse warehouse;
     private final Consumer<String> visitor;
+    private final boolean skipsArchived;
     private final Set<Long> seen = new HashSet<>();
 
     /** @param visitor is shown each live file */
     public LiveFileSearch(Warehouse warehouse, Consumer<String> visitor) {
+        this(warehouse, visitor, false);
+    }
+
+    private LiveFileSearch(Warehouse warehouse, Consumer<String> visitor, boolean skipsArchived) {
         this.warehouse = warehouse;
         this.visitor = visitor;
+        this.skipsArchived = skipsArchived;
+    }
+
+    /** For those who need not see every file. */
+    static LiveFileSearch outsideArchives(Warehouse warehouse) {
+        return new LiveFileSearch(warehouse, _ -> {}, true);
     }
 
     /** @param manifests that are in the warehouse, and known to exist */
@@ -62,10 +74,11 @@ public final class LiveFileSearch {
     }
 
     private List<String> liveFilesOf(Manifest manifest) {
-        return Reservation.apart(() -> FileEntry.readAll(manifest, AvroFile.fetch(manifest.path(), warehouse)).stream()
+        Supplier<List<String>> read = () -> Reservation.apart(() -> FileEntry.readAll(manifest, AvroFile.fetch(manifest.path(), warehouse)).stream()
                 .filter(FileEntry::isLive)
                 .map(FileEntry::path)
                 .toList());
+        return skipsArchived ? MissingFiles.noneIfArchived(read) : read.get();
     }
 
     private boolean isNew(String file) {

@@ -99,7 +99,7 @@ public final class FileEntry {
     }
 
     /** Shows a visitor the entries that {@link #select} would, in fixed memory. A first pass finds how they are read. */
-    static void forEach(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
+    public static void forEach(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
         try {
             file.forEach((schema, in) -> read(manifest, true, schema, in), 0, _ -> {});
         } catch (Refusal _) {
