@@ -15,6 +15,7 @@ import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Access that was taken away after a backup does not come back with it. */
 class RevocationsTest {
@@ -166,6 +167,21 @@ class RevocationsTest {
                 .hasCauseInstanceOf(UnavailableException.class);
         storage.down = false;
         assertThat(book.current().join().grants()).hasSize(1);
+    }
+
+    /** Release a9b2637 restored the backup and then rotated the secret, which changes its row and counts no notice. */
+    @Test
+    @ExpectedToFail("No row says that an earlier release has changed a rule since the restore")
+    void whatAnEarlierReleaseGaveAgainSurvivesTheNextUpgrade() {
+        addWriter("etl");
+        List<Edit> rows = backUp();
+        String id = book.current().join().accounts().get("etl").id();
+        editor.rotate(ADMIN, "etl", Tokens.hash("lost"));
+        rows.add(new RuleRows.Account("etl", id, Tokens.hash("given again")).put());
+
+        restore(rows);
+
+        assertThat(book.current().join().accounts().get("etl").secret()).isEqualTo(Tokens.hash("given again"));
     }
 
     private void addWriter(String name) {
