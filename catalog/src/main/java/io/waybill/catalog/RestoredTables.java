@@ -87,8 +87,7 @@ final class RestoredTables {
         Set<@Nullable Long> ids = new HashSet<>();
         ids.add(headOf(table, SnapshotRef.MAIN_BRANCH));
         additions.forEach(it -> ids.add(it.parentId() != null ? it.parentId() : headOf(table, it.branch())));
-        return table.heads().stream()
-                .filter(head -> ids.contains(head.id()) && mayBeFromBefore(table, head));
+        return table.heads().stream().filter(head -> ids.contains(head.id()) && mayBeFromBefore(table, head));
     }
 
     /** A snapshot's time is its writer's word, and may be ahead. The table's own times show when it had landed. */
@@ -122,9 +121,10 @@ final class RestoredTables {
         AtomicReference<Optional<String>> lost = new AtomicReference<>(Optional.empty());
         return warehouse
                 .parallel()
-                .start(() -> lost.set(HistoryWalk.check(Stream.of(current), warehouse).orThrow().broken().values().stream()
-                        .findAny()
-.or(() -> Optional.ofNullable(MissingFiles.ifDataIsGone(current, warehouse)))))
+                .start(() ->
+                        lost.set(HistoryWalk.check(Stream.of(current), warehouse).orThrow().broken().values().stream()
+                                .findAny()
+                                .or(() -> Optional.ofNullable(MissingFiles.ifDataIsGone(current, warehouse)))))
                 .thenApply(_ -> requireNonNull(lost.get()));
     }
 }

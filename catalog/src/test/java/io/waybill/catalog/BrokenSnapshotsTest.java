@@ -111,7 +111,8 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A register must know every live file of its refs, to keep the table from those that a purge is deleting")
+    @ExpectedToFail(
+            "A register must know every live file of its refs, to keep the table from those that a purge is deleting")
     void norFromBeingRegistered() {
         archiveATag("InvalidObjectState", true);
 

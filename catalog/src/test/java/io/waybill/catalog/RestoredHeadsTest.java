@@ -182,7 +182,8 @@ class RestoredHeadsTest extends OnOneTable {
 
     private void changeAProperty() {
         catalog.advance(Duration.ofHours(1));
-        String change = "{\"requirements\": [], \"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": \"b\"}}]}";
+        String change =
+                "{\"requirements\": [], \"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": \"b\"}}]}";
         assertThat(call(Operation.COMMIT_TABLE, change).status()).isEqualTo(200);
     }
 

@@ -74,10 +74,11 @@ public final class LiveFileSearch {
     }
 
     private List<String> liveFilesOf(Manifest manifest) {
-        Supplier<List<String>> read = () -> Reservation.apart(() -> FileEntry.readAll(manifest, AvroFile.fetch(manifest.path(), warehouse)).stream()
-                .filter(FileEntry::isLive)
-                .map(FileEntry::path)
-                .toList());
+        Supplier<List<String>> read = () ->
+                Reservation.apart(() -> FileEntry.readAll(manifest, AvroFile.fetch(manifest.path(), warehouse)).stream()
+                        .filter(FileEntry::isLive)
+                        .map(FileEntry::path)
+                        .toList());
         return skipsArchived ? MissingFiles.noneIfArchived(read) : read.get();
     }
 

@@ -158,10 +158,8 @@ public final class MissingFiles {
     }
 
     static @Nullable String firstOf(List<String> files, Warehouse warehouse) {
-        int index = warehouse
-                .parallel()
-                .map(files, file -> isGone(file, warehouse))
-                .indexOf(true);
+        int index =
+                warehouse.parallel().map(files, file -> isGone(file, warehouse)).indexOf(true);
         return index < 0 ? null : files.get(index);
     }
 
