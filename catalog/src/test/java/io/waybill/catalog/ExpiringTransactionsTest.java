@@ -280,10 +280,7 @@ class ExpiringTransactionsTest extends OnOneTable {
         if (isCold) {
             catalog.failOver();
         }
-        Caller caller =
-                catalog.caller("writer", catalog.newKey(), null).with(new Clearance(List.of(), true, null, true, null));
-        return catalog.owner.handle(catalog.request(
-                Operation.COMMIT_TABLE, NAME.name(), steps.request().toString(), caller));
+        return commitConfined(steps);
     }
 
     private List<Manifest> listOf(Snapshot snapshot) throws IOException {

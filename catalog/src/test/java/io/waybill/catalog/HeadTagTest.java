@@ -97,6 +97,19 @@ class HeadTagTest extends OnOneTable {
         assertTagIsAtHead();
     }
 
+    /** So does this one. */
+    @Test
+    @ExpectedToFail(
+            value = "It looks like a user's drop of the ref, which must not bring the tag back",
+            withExceptions = AssertionError.class)
+    void andOneThatRemovesOnlyARef() {
+        table.manageSnapshots().createTag("aged", first).commit();
+
+        removeRef("aged");
+
+        assertTagIsAtHead();
+    }
+
     /** It would fail the transactions that others have open. */
     @Test
     void noOtherEmptyCommitMakesAVersion() {
@@ -169,6 +182,19 @@ class HeadTagTest extends OnOneTable {
         append();
 
         assertThat(table.refs()).containsKey(TAG);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A metadata file does not show that the tag is due", withExceptions = AssertionError.class)
+    void alsoIfTheTableIsRegisteredMeanwhile() {
+        expire(OLD);
+        removeRef(SnapshotRef.MAIN_BRANCH);
+        registerAgain();
+        table.refresh();
+
+        append();
+
+        assertTagIsAtHead();
     }
 
     @Test

@@ -11,6 +11,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Main lacks a manifest, which may yet be put back with any file in it. */
 class LostManifestsTest extends OnOneTable {
@@ -108,6 +109,21 @@ class LostManifestsTest extends OnOneTable {
         assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).put("brnach", "x"))
                         .status())
                 .isEqualTo(400);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Another ref's census is taken as it is, though it lacks the lost manifest's files",
+            withExceptions = AssertionError.class)
+    void aFileThatOnlyABrokenTagHasIsNotGivenUp() {
+        table.manageSnapshots()
+                .createTag("old", broken.snapshotId())
+                .rollbackTo(whole.snapshotId())
+                .commit();
+        catalog.advance(Duration.ofHours(26));
+
+        assertThat(call(Operation.APPEND, appendOf(live).put("brnach", "x")).status())
+                .isIn(422, 503);
     }
 
     private int append(DataFile file) {

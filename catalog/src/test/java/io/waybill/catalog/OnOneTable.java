@@ -31,6 +31,14 @@ abstract class OnOneTable {
         return call(Operation.COMMIT_TABLE, commit.request());
     }
 
+    /** From a writer that may name only the table's own files. */
+    Reply commitConfined(Prepared commit) {
+        Caller caller =
+                catalog.caller("writer", catalog.newKey(), null).with(new Clearance(List.of(), true, null, true, null));
+        return catalog.owner.handle(catalog.request(
+                Operation.COMMIT_TABLE, NAME.name(), commit.request().toString(), caller));
+    }
+
     /** Commits it, and brings {@link #table} up to date. */
     Prepared land(Prepared commit) {
         TestCatalog.metadata(commit(commit));

@@ -797,16 +797,32 @@ class RerunsTest extends OnOneTable {
     @Test
     void theRerunOfARunThatCreatedPublishedAndDroppedItsBranchIsDone() {
         lands(run(Engine.WRITER, 1));
-        Supplier<Prepared> publish = () -> Prepared.of(
+        long published = lands(commit(publishThroughABranch()));
+
+        isDone(commit(publishThroughABranch()), published);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its branch starts behind main's head, which looks like a rollback that the first run did not make",
+            withExceptions = AssertionError.class)
+    void alsoIfACommitLandsBetweenItsLoadAndItsRequest() {
+        lands(run(Engine.WRITER, 1));
+        long published = lands(commit(publishThroughABranch()));
+        Prepared rerun = publishThroughABranch();
+        lands(call(Operation.APPEND, appendOf(file(table))));
+
+        isDone(commit(rerun), published);
+    }
+
+    private Prepared publishThroughABranch() {
+        return Prepared.of(
                         fresh(), t -> t.manageSnapshots().createBranch("work").commit())
                 .then(t -> append(t, Engine.WRITER, 2, "work"))
                 .then(t -> t.manageSnapshots()
                         .fastForwardBranch(MAIN, "work")
                         .removeBranch("work")
                         .commit());
-        long published = lands(commit(publish.get()));
-
-        isDone(commit(publish.get()), published);
     }
 
     @Test

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.types.Types;
@@ -48,6 +52,44 @@ class StockLibraryTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value =
+                    "The snapshot needs another sequence number, and the files to write it again are gone, so it gets 409",
+            withExceptions = AssertionError.class)
+    void soDoesAReplacementWhoseSequenceNumberIsTaken() {
+        land(Prepared.append(table, file(table)));
+        Prepared steps = Prepared.of(table, _ -> {});
+        steps.commit(
+                null, TableMetadata.buildFrom(steps.refresh()).removeRef("main").build());
+        for (int i = 0; i < 2; i++) {
+            steps.then(draft -> draft.newFastAppend().appendFile(file(table)).commit());
+        }
+        table.newFastAppend().appendFile(file(table)).stageOnly().commit();
+
+        Reply reply = commit(steps.then(StockLibraryTest::expire));
+
+        assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a manifest that the expiry has deleted showed that the table has the file, so it gets 403",
+            withExceptions = AssertionError.class)
+    void andAConfinedWritersThatKeepsAnOutsideFile() {
+        DataFile outside = file(catalog.create("other", PartitionSpec.unpartitioned(), Map.of()));
+        DataFile deleted = file(table);
+        land(Prepared.append(table, outside, deleted));
+        Prepared steps = Prepared.of(
+                        table, draft -> draft.newDelete().deleteFile(deleted).commit())
+                .then(StockLibraryTest::expire);
+        catalog.failOver();
+
+        Reply reply = commitConfined(steps);
+
+        assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);
+    }
+
+    @Test
     @ExpectedToFail("Iceberg gives up a change of refs, unsent, if any commit has landed since it began")
     void aTagLandsBesideAnAppend() {
         long first = land(Prepared.append(table, file(table))).snapshot().snapshotId();
@@ -69,5 +111,9 @@ class StockLibraryTest extends OnOneTable {
         transaction.commitTransaction();
 
         assertThat(table.schema().findField("note")).isNotNull();
+    }
+
+    private static void expire(Table draft) {
+        draft.expireSnapshots().expireOlderThan(Long.MAX_VALUE).retainLast(1).commit();
     }
 }
