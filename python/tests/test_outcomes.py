@@ -410,3 +410,99 @@ def test_but_a_transaction_reads_no_version_before_its_first_step(cluster: Clust
         transaction.commit_transaction()
 
     assert ids(table) == [1, 2, 3, 4]
+
+
+@pytest.mark.filterwarnings("ignore:Delete operation did not match")
+@pytest.mark.parametrize("by_rival", [True, False])
+def test_a_dynamic_overwrite_partitions_its_rows_by_its_transactions_spec(
+    cluster: Cluster, name: str, by_rival: bool
+) -> None:
+    catalog = ours(*cluster.uris)
+    first = pa.table({"id": [1], "a": [1], "b": [2]})
+    table = catalog.create_table(name, first.schema)
+    table.update_spec().add_identity("a").commit()
+    table.append(first)
+
+    with table.transaction() as transaction:
+        transaction.append(pa.table({"id": [3], "a": [3], "b": [3]}))
+        changer = catalog.load_table(name) if by_rival else transaction
+        changer.update_spec().remove_field("a").add_identity("b").commit()
+        table.refresh()
+        transaction.dynamic_partition_overwrite(pa.table({"id": [7], "a": [2], "b": [1]}))
+
+    assert ids(table) == [1, 3, 7]
+    assert table.scan("a = 2 and b = 1").to_arrow()["id"].to_pylist() == [7]
+
+
+@pytest.mark.filterwarnings("ignore:Delete operation did not match")
+@pytest.mark.parametrize("branches", [("main", "work"), ("work", "main")])
+def test_a_run_keeps_its_number_on_a_branch_where_it_found_nothing(
+    cluster: Cluster, name: str, branches: tuple[str, str]
+) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1))
+    table.manage_snapshots().create_branch(table.refs()["main"].snapshot_id, "work").commit()
+    table.append(rows(9), branch="work")
+
+    for _ in range(2):
+        with table.transaction() as transaction:
+            for branch in branches:
+                transaction.delete("id = 9", RUN, branch=branch)
+        table.append(rows(9))
+
+    assert ids(table) == [1, 9, 9]
+
+
+@pytest.mark.filterwarnings("ignore:Delete operation did not match")
+def test_but_does_not_bring_back_a_branch_that_it_removes(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1))
+    table.manage_snapshots().create_branch(table.refs()["main"].snapshot_id, "work").commit()
+
+    with table.transaction() as transaction:
+        transaction.delete("id = 9", RUN, branch="work")
+        transaction.append(rows(2), RUN)
+        ManageSnapshots(transaction).remove_branch("work").commit()
+
+    assert "work" not in table.refs()
+
+
+@pytest.mark.parametrize("slow", ["load_table", "commit_table"])
+def test_a_late_reply_does_not_take_a_table_object_back(
+    cluster: Cluster, name: str, slow: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1))
+    call = getattr(table.catalog, slow)
+
+    def overtaken(*arguments: object) -> object:
+        reply = call(*arguments)
+        monkeypatch.undo()
+        table.append(rows(2))  # As another thread may.
+        return reply
+
+    monkeypatch.setattr(table.catalog, slow, overtaken)
+    if slow == "load_table":
+        table.refresh()
+    else:
+        table.append(rows())
+    table.delete("id = 2")
+
+    assert ids(table) == [1]
+
+
+def test_a_delete_by_predicate_that_found_nothing_stops_its_rerun(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1))
+
+    def delete() -> None:
+        with table.transaction() as transaction, transaction.update_snapshot(RUN).delete() as files:
+            files.delete_by_predicate(parse("id = 9"))
+
+    delete()
+    delete()
+    table.append(rows(9))
+    with pytest.raises(RESTError, match="another change"):
+        delete()
+
+    assert ids(table) == [1, 9]

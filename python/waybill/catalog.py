@@ -5,6 +5,9 @@ from __future__ import annotations
 import copy
 import os
 import re
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
 from pyiceberg.catalog.rest import RestCatalog, TableResponse
@@ -25,6 +28,11 @@ from waybill.transaction import WaybillCreateTransaction, WaybillTransaction
 if TYPE_CHECKING:
     import pyarrow as pa
 
+# Held only to compare and assign. It is no table's own, since tables are pickled, and no fork may inherit it held.
+_moving = threading.Lock()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(before=_moving.acquire, after_in_parent=_moving.release, after_in_child=_moving.release)
+
 
 class WaybillTable(Table):
     """A table whose plain appends do not conflict with other writers."""
@@ -41,6 +49,28 @@ class WaybillTable(Table):
     @io.setter
     def io(self, io: FileIO) -> None:
         self._io_by_pid = {os.getpid(): io}
+
+    def refresh(self) -> Table:
+        with self._moving_on() as twin:
+            super(WaybillTable, twin).refresh()
+        self.io = twin.io
+        return self
+
+    def _do_commit(self, updates: tuple[TableUpdate, ...], requirements: tuple[TableRequirement, ...]) -> None:
+        with self._moving_on() as twin:
+            super(WaybillTable, twin)._do_commit(updates, requirements)
+
+    @contextmanager
+    def _moving_on(self) -> Iterator[WaybillTable]:
+        """Gives a copy to take a reply, since another thread may bring this object further while that is on its way."""
+        with _moving:
+            twin = copy.copy(self)
+        began = twin.metadata
+        yield twin
+        with _moving:
+            # With no other thread in between, even an earlier version is right: the catalog may have been restored.
+            if self.metadata is began or _order(twin.metadata) >= _order(self.metadata):
+                self.metadata, self.metadata_location = twin.metadata, twin.metadata_location
 
     def transaction(self) -> Transaction:
         return WaybillTransaction(self)
@@ -110,6 +140,10 @@ class WaybillCatalog(RestCatalog):
     def _response_to_table(self, identifier_tuple: tuple[str, ...], table_response: TableResponse) -> Table:
         table = super()._response_to_table(identifier_tuple, table_response)
         return WaybillTable(table.name(), table.metadata, table.metadata_location, table.io, self, table.config)
+
+
+def _order(metadata: TableMetadata) -> tuple[int, int]:
+    return metadata.next_sequence_number(), metadata.last_updated_ms
 
 
 def _node(text: str) -> str:

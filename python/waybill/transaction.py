@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import hashlib
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -17,11 +18,14 @@ from pyiceberg.table.update import (
     AddSnapshotUpdate,
     AssertLastAssignedFieldId,
     AssertRefSnapshotId,
+    RemoveSnapshotRefUpdate,
     SetCurrentSchemaUpdate,
+    SetSnapshotRefUpdate,
     TableRequirement,
     TableUpdate,
     update_table_metadata,
 )
+from pyiceberg.table.update.snapshot import UpdateSnapshot, _DeleteFiles
 from pyiceberg.typedef import EMPTY_DICT
 
 from waybill.resender import stating
@@ -30,6 +34,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _WRITER = "waybill.writer"
+_SEQUENCE = "waybill.writer-sequence"
 _STEPS = "waybill.writer-steps"
 
 
@@ -46,7 +51,9 @@ class WaybillTransaction(Transaction):
         self._steps: list[str] = []
         self._additions = 0
         self._in_step = False
-        self._run: tuple[dict[str, str], str | None] | None = None
+        # By writer and branch: the number in its last snapshot, and the properties of a later call that made none.
+        self._kept: dict[tuple[str, str | None], str | None] = {}
+        self._idle: dict[tuple[str, str | None], dict[str, str]] = {}
 
     @property
     def table_metadata(self) -> TableMetadata:
@@ -87,14 +94,29 @@ class WaybillTransaction(Transaction):
     def dynamic_partition_overwrite(
         self, df: pa.Table, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
     ) -> None:
-        super().dynamic_partition_overwrite(df, snapshot_properties, branch)
+        # PyIceberg partitions the rows by the table object's spec, and finds what they replace by the transaction's.
+        table = self._table
+        planned = copy.copy(table)
+        planned.metadata = self.table_metadata
+        self._table = planned
+        try:
+            super().dynamic_partition_overwrite(df, snapshot_properties, branch)
+        finally:
+            self._table = table
         self._note_run(snapshot_properties, branch)
 
+    def update_snapshot(
+        self, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
+    ) -> UpdateSnapshot:
+        # Inside a step, the step notes the run once all of it has succeeded.
+        kind = UpdateSnapshot if self._in_step else _NotedUpdate
+        return kind(self, self._table.io, branch, snapshot_properties)
+
     def commit_transaction(self) -> Table:
-        if self._run is not None and all(summary[_WRITER] is None for summary in _summaries(self._updates)):
-            # It found nothing to change. Only a snapshot keeps its number, and so stops a rerun that finds more.
+        for (_, branch), snapshot_properties in list(self._idle.items()):
+            # It found nothing to change there. Only a snapshot keeps its number, and so stops a rerun that finds more.
             self._in_step = True
-            with self._append_snapshot_producer(*self._run):
+            with self._append_snapshot_producer(snapshot_properties, branch):
                 pass
         named = [summary for summary in _summaries(self._updates) if summary[_WRITER] is not None]
         steps = ",".join(self._steps) if named else ""
@@ -120,8 +142,19 @@ class WaybillTransaction(Transaction):
         self._note_run(snapshot_properties, branch)
 
     def _note_run(self, snapshot_properties: dict[str, str], branch: str | None) -> None:
-        if _WRITER in snapshot_properties:
-            self._run = (snapshot_properties, branch)
+        writer = snapshot_properties.get(_WRITER)
+        if writer is not None and self._kept.get((writer, branch), "") != snapshot_properties.get(_SEQUENCE):
+            self._idle[writer, branch] = dict(snapshot_properties)
+
+    def _note_kept(self, updates: tuple[TableUpdate, ...]) -> None:
+        """PyIceberg stages a snapshot together with the move of its branch, if it has one."""
+        branch = next((each.ref_name for each in updates if isinstance(each, SetSnapshotRefUpdate)), None)
+        for summary in _summaries(updates):
+            if (writer := summary[_WRITER]) is not None:
+                self._kept[writer, branch] = summary[_SEQUENCE]
+                self._idle.pop((writer, branch), None)
+        removed = {each.ref_name for each in updates if isinstance(each, RemoveSnapshotRefUpdate)}
+        self._idle = {place: run for place, run in self._idle.items() if place[1] not in removed}
 
     def _stage(self, updates: tuple[TableUpdate, ...], requirements: tuple[TableRequirement, ...] = ()) -> Transaction:
         super()._stage(updates, requirements)
@@ -136,6 +169,7 @@ class WaybillTransaction(Transaction):
         for update in updates:
             if isinstance(update, AddSnapshotUpdate) and not self._in_step:
                 self._note_snapshot(update.snapshot)
+        self._note_kept(updates)
         return self
 
     def _note_snapshot(self, snapshot: Snapshot) -> None:
@@ -173,6 +207,23 @@ class WaybillCreateTransaction(WaybillTransaction, CreateTableTransaction):
     def __init__(self, table: StagedTable) -> None:
         CreateTableTransaction.__init__(self, table)
         self._begin()
+
+
+class _NotedUpdate(UpdateSnapshot):
+    def delete(self) -> _DeleteFiles:
+        return _NotedDelete(
+            Operation.DELETE, self._transaction, self._io, self._branch, snapshot_properties=self._snapshot_properties
+        )
+
+
+class _NotedDelete(_DeleteFiles):
+    """The only one of PyIceberg's writes that stages nothing if it finds nothing."""
+
+    _transaction: WaybillTransaction
+
+    def commit(self) -> None:
+        super().commit()
+        self._transaction._note_run(self.snapshot_properties, self._target_branch)
 
 
 def _summaries(updates: tuple[TableUpdate, ...]) -> list[Summary]:
