@@ -55,6 +55,9 @@ final class Append implements AppendFiles {
     private @Nullable AppendFiles standard;
     private @Nullable CreateSnapshotEvent event;
 
+    /** Throws if a sending has landed unseen. */
+    private Runnable requireOpen = () -> {};
+
     Append(WaybillTable owner, RemoteTable table, Commit commit, Supplier<AppendFiles> newStandard) {
         this.owner = owner;
         this.table = table;
@@ -65,6 +68,7 @@ final class Append implements AppendFiles {
 
     @Override
     public AppendFiles appendFile(DataFile file) {
+        requireOpen.run();
         PartitionSpec spec = specOf(requireNonNull(file, "Invalid data file: null"));
         if (spec == null) {
             throw new IllegalArgumentException(
@@ -81,12 +85,14 @@ final class Append implements AppendFiles {
 
     @Override
     public AppendFiles set(String property, String value) {
+        requireOpen.run();
         summary.put(property, value);
         return remember(append -> append.set(property, value));
     }
 
     @Override
     public AppendFiles toBranch(String name) {
+        requireOpen.run();
         SnapshotRef ref = table.ref(requireNonNull(name, "Invalid branch name: null"));
         if (ref != null && ref.isTag()) {
             throw new IllegalArgumentException("Cannot append to " + name + ": it is not a branch");
@@ -162,6 +168,10 @@ final class Append implements AppendFiles {
         return standard == null && !owner.isUnderOtherThan(transaction);
     }
 
+    void guardWith(Runnable check) {
+        requireOpen = check;
+    }
+
     String branch() {
         return branch;
     }
@@ -229,6 +239,7 @@ final class Append implements AppendFiles {
 
     private AppendFiles standard() {
         if (standard == null) {
+            requireOpen.run();
             AppendFiles append = newStandard.get();
             commit.step(table.sender, intent(), () -> {
                 requireSameSpecs();

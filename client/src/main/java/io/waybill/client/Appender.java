@@ -118,6 +118,7 @@ final class Appender {
     }
 
     private Outcome send(Intent intent, Counter attempts, Function<List<Part>, Call> call) {
+        appends.forEach(append -> append.guardWith(() -> commit.requireOpen(sender, intent)));
         try {
             commit.run(sender, intent, () -> {
                 appends.forEach(append -> parts.add(append.write(commit)));

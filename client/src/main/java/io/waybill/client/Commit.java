@@ -10,6 +10,7 @@ import io.waybill.protocol.Problem;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 public final class Commit {
     private static final Logger LOG = LoggerFactory.getLogger(Commit.class);
     private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** A builder's methods that leave its change and its manifests as they were sent. */
+    static final Set<String> HARMLESS = Set.of("commit", "updateEvent", "toString", "hashCode");
 
     private final Supplier<UUID> key;
     private final Attempts attempts;
@@ -201,6 +205,28 @@ public final class Commit {
         }
     }
 
+    /** For a call to one of the change's builders. */
+    void beforeCall(Sender sender, Intent intent, String method) {
+        if (!HARMLESS.contains(method)) {
+            requireOpen(sender, intent);
+        }
+    }
+
+    /**
+     * Comes before anything is added to a change, whose last sending may have landed unseen. Its next commit would then
+     * take that receipt, and Iceberg's builders delete the manifests that an addition outdates.
+     */
+    void requireOpen(Sender sender, Intent intent) {
+        if (intent.isClosed() && landedEarlier(sender)) {
+            Outcome landed = receipt;
+            receipt = null;
+            behind = true;
+            throw new AlreadyCommittedException(
+                    "Commit " + key.get() + " has landed as it was sent, and takes no more. Put this in a new change",
+                    landed);
+        }
+    }
+
     /** Whether an earlier sending turns out to have landed. A rebuild must ask: it would conflict with itself. */
     boolean landedEarlier(Sender sender) {
         if (hasLanded() || !(unanswered || behind)) {
@@ -269,6 +295,16 @@ public final class Commit {
             return described(questions.get(0), intent);
         }
         return attempts.withdrawal(intent.findsStagedRun() || findsRun(sender, questions));
+    }
+
+    /** For a change that has nothing to send. It is done only if it is a rerun, which may have written to any ref. */
+    void requireEarlierRun(RemoteTable table) {
+        List<Call> questions = table.refNames().stream()
+                .map(ref -> WriterRun.question(table, ref, summary, List.of(), attempts.holder()))
+                .toList();
+        if (!findsRun(table.sender, questions)) {
+            requireRoomForWriter(List.of());
+        }
     }
 
     private static boolean findsRun(Sender sender, List<Call> questions) {

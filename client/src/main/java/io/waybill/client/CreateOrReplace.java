@@ -40,6 +40,10 @@ final class CreateOrReplace extends TransactionGuard implements Intercepted.Inte
     /** A replace lands on whatever rivals have done since it began, so its expiry cannot know which files are free. */
     @Override
     <T> T step(Class<T> type, Supplier<T> open) {
+        if (unanswered != null) {
+            throw new IllegalStateException(
+                    "The transaction may have landed, and takes no more steps. Commit it again");
+        }
         T step = open.get();
         if (step instanceof SnapshotUpdate<?> write) {
             return Intercepted.of(type, step, statingSteps(type, write));

@@ -145,6 +145,10 @@ final class Intent {
         closed = true;
     }
 
+    boolean isClosed() {
+        return closed;
+    }
+
     private boolean mayHaveMoreSteps() {
         return transaction && !closed;
     }

@@ -37,6 +37,7 @@ final class KeyedTransaction extends TransactionGuard {
 
     @Override
     <T> T step(Class<T> type, Supplier<T> open) {
+        commit.requireOpen(table.sender, intent);
         Step update = intent.add(type, commit);
         T step = commit.step(table.sender, intent, open);
         if (step instanceof ExpireSnapshots expiry) {
@@ -45,6 +46,7 @@ final class KeyedTransaction extends TransactionGuard {
             step = type.cast(files.takeOver(expiry));
         }
         return Intercepted.of(type, step, (method, arguments, proceed) -> {
+            commit.beforeCall(table.sender, intent, method);
             update.note(method, arguments);
             return commit.step(table.sender, intent, () -> ops.watch(proceed));
         });
@@ -73,6 +75,8 @@ final class KeyedTransaction extends TransactionGuard {
                 if (!commit.hasLanded() && commit.isGuardedByKeyAlone()) {
                     // It found nothing to change, so Iceberg sent nothing. A rerun could find something.
                     ops.commit(ops.current(), ops.current());
+                } else if (!commit.hasLanded() && !commit.summary().isEmpty()) {
+                    commit.requireEarlierRun(table);
                 }
                 return true;
             });

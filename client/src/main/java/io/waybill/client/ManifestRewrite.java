@@ -39,6 +39,9 @@ final class ManifestRewrite implements Intercepted.Interceptor {
 
     @Override
     public @Nullable Object around(String method, Object[] arguments, Supplier<@Nullable Object> proceed) {
+        if (carried != null && !Commit.HARMLESS.contains(method)) {
+            throw new IllegalStateException("The rewrite has landed or may have, and takes no more");
+        }
         switch (method) {
             case "deleteManifest" -> deleted.add((ManifestFile) arguments[0]);
             case "addManifest" -> added.add((ManifestFile) arguments[0]);

@@ -70,6 +70,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
 
     @Override
     public @Nullable Object around(String method, Object[] arguments, Supplier<@Nullable Object> proceed) {
+        commit.beforeCall(table.sender, intent, method);
         view.note(method, arguments);
         rebase &= REBASABLE.contains(method);
         noted.note(method, arguments);

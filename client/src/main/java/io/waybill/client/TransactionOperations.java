@@ -104,6 +104,7 @@ final class TransactionOperations implements TableOperations {
         updatesSeen = all.size();
         intent.noteOwn(added);
         if (!watching && !uncommitted.equals(base)) {
+            commit.requireOpen(ops.table().sender, intent);
             intent.addUnseen(added);
         }
         return ops.temp(uncommitted, NoDeletes.afterExpiry(uncommitted, io()));

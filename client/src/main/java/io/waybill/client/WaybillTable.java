@@ -345,6 +345,7 @@ public final class WaybillTable extends BaseTable {
                 intent,
                 () -> factory.apply(new BaseTable(Operations.strict(remote, commit, view.get()), name(), reporter())));
         return Intercepted.of(type, update, (method, arguments, proceed) -> {
+            commit.beforeCall(remote.sender, intent, method);
             noted.note(method, arguments);
             if (!method.equals("commit")) {
                 return commit.step(remote.sender, intent, proceed);

@@ -6,13 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.catalog.Lake;
+import io.waybill.client.AlreadyCommittedException;
 import io.waybill.client.Commit;
 import io.waybill.client.WaybillCatalog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateProperties;
@@ -138,15 +141,103 @@ class CommittingAgainTest extends OnACluster {
         assertThat(stock.loadTable(name).properties()).doesNotContainKey("owner");
     }
 
+    @Test
+    void anAppendThatHasLandedTakesNoMoreFiles() {
+        DataFile first = file(observed);
+        AppendFiles append = losingOneReply().loadTable(name).newAppend().appendFile(first);
+
+        assertTakesNoMore(append::commit, () -> append.appendFile(file(observed)));
+
+        assertHolds(observed, first);
+    }
+
+    @Test
+    void norDoesOneThatWasSentWithOthers() {
+        WaybillCatalog catalog = losingOneReply();
+        DataFile first = file(observed);
+        AppendFiles append = catalog.loadTable(name).newAppend().appendFile(first);
+        Commit commit = Commit.create();
+
+        assertTakesNoMore(
+                () -> catalog.commitAppends(commit, List.of(append)), () -> append.appendFile(file(observed)));
+
+        assertHolds(observed, first);
+    }
+
+    /** Iceberg's builder would at once delete the manifests that it has written. */
+    @Test
+    void norDoesADelete() {
+        List<DataFile> files = Lake.files(observed, 2);
+        observed.newAppend().appendFile(files.get(0)).appendFile(files.get(1)).commit();
+        DeleteFiles delete = losingOneReply().loadTable(name).newDelete().deleteFile(files.get(0));
+
+        assertTakesNoMore(delete::commit, () -> delete.deleteFile(files.get(1)));
+
+        assertHolds(observed, files.get(1));
+    }
+
+    @Test
+    void norDoesAChangeOfProperties() {
+        UpdateProperties update =
+                losingOneReply().loadTable(name).updateProperties().set("owner", "first");
+
+        assertTakesNoMore(update::commit, () -> update.set("team", "second"));
+    }
+
+    @Test
+    void norDoesATransaction() {
+        Transaction transaction = losingOneReply().loadTable(name).newTransaction();
+        DataFile first = file(observed);
+        transaction.newAppend().appendFile(first).commit();
+
+        assertTakesNoMore(transaction::commitTransaction, transaction::newAppend);
+
+        assertHolds(observed, first);
+    }
+
+    @Test
+    void norDoesAReplaceThatMayHaveLanded() {
+        Transaction replace = losingOneReply().newReplaceTableTransaction(name, Lake.SCHEMA, false);
+        assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitStateUnknownException.class);
+
+        assertThatThrownBy(replace::newAppend).isInstanceOf(IllegalStateException.class);
+
+        replace.commitTransaction();
+    }
+
+    @Test
+    void butAnAppendWhoseRequestWasLostDoes() {
+        List<DataFile> files = Lake.files(observed, 2);
+        AppendFiles append = losingOne(false).loadTable(name).newAppend().appendFile(files.get(0));
+        assertThatThrownBy(append::commit).isInstanceOf(CommitStateUnknownException.class);
+
+        append.appendFile(files.get(1)).commit();
+
+        assertHolds(observed, files.get(0), files.get(1));
+    }
+
+    private static void assertTakesNoMore(Runnable commit, Runnable more) {
+        assertThatThrownBy(commit::run).isInstanceOf(CommitStateUnknownException.class);
+        assertThatThrownBy(more::run).isInstanceOf(AlreadyCommittedException.class);
+        assertThatThrownBy(more::run).isInstanceOf(AlreadyCommittedException.class);
+        commit.run();
+    }
+
     private WaybillCatalog losingOneReply() {
+        return losingOne(true);
+    }
+
+    private WaybillCatalog losingOne(boolean arrives) {
         AtomicBoolean lost = new AtomicBoolean();
         return client(
                 WaybillCatalog.builder().transport(wire -> attempt -> {
-                    var answer = wire.send(attempt);
-                    if (attempt.call().isChange() && !lost.getAndSet(true)) {
-                        throw new IOException("The connection broke");
+                    if (!attempt.call().isChange() || lost.getAndSet(true)) {
+                        return wire.send(attempt);
                     }
-                    return answer;
+                    if (arrives) {
+                        var _ = wire.send(attempt);
+                    }
+                    throw new IOException("The connection broke");
                 }),
                 Map.of("waybill.commit-deadline-ms", "0", "rest.client.socket-timeout-ms", "120000"));
     }

@@ -3,7 +3,9 @@ package io.waybill.harness.client;
 import static io.waybill.catalog.Lake.assertHolds;
 import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.client.AlreadyCommittedException;
 import io.waybill.client.Commit;
 import java.util.List;
 import java.util.UUID;
@@ -75,6 +77,45 @@ class IdleChangesTest extends OnACluster {
                 .allSatisfy(
                         change -> assertThat(client().outcome(commit(change)).isCommitted())
                                 .isTrue());
+    }
+
+    @Test
+    void anEmptyTransactionHasNowhereToKeepAWritersNumber() {
+        for (Commit commit :
+                List.of(Commit.create(), Commit.resume(Commit.create().key()))) {
+            assertThatThrownBy(transactionOfRun(commit)::commitTransaction)
+                    .isInstanceOf(IllegalArgumentException.class)
+                    .hasMessageContaining("adds a snapshot");
+        }
+    }
+
+    @Test
+    void butIsDoneIfSomeBranchHasItsRun() {
+        observed.manageSnapshots().createBranch("audit").commit();
+        Transaction run = transactionOfRun(Commit.create());
+        run.newDelete().deleteFile(first).toBranch("audit").commit();
+        run.commitTransaction();
+
+        transactionOfRun(Commit.create()).commitTransaction();
+
+        assertThat(stock.loadTable(name).snapshots()).hasSize(2);
+    }
+
+    @Test
+    void aDeleteOfNoFilesKeepsTheNumber() {
+        Transaction run = transactionOfRun(Commit.create());
+        run.newDelete().commit();
+        run.commitTransaction();
+        Transaction rerun = transactionOfRun(Commit.create());
+        rerun.newDelete().deleteFile(first).commit();
+
+        assertThatThrownBy(rerun::commitTransaction).isInstanceOf(AlreadyCommittedException.class);
+
+        assertHolds(observed, first);
+    }
+
+    private Transaction transactionOfRun(Commit commit) {
+        return client().table(name).under(commit.asWriter("erase", 1)).newTransaction();
     }
 
     private UUID commit(Consumer<Table> change) {
