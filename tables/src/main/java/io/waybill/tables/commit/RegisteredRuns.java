@@ -39,6 +39,7 @@ public final class RegisteredRuns {
             if (Repeats.sourceIdIn(snapshot.summary()) != null || passedForAHalf(table, snapshot)) {
                 inheritOrigin(table, original, snapshot.id());
             }
+            inheritOwners(table, original, snapshot.id());
         });
         if (!starts.isEmpty()) {
             InheritedRuns runs = new InheritedRuns(table, original);
@@ -92,6 +93,20 @@ public final class RegisteredRuns {
                     Stream.concat(ours.runs().stream(), missing.stream()).toList();
             new Origin(ours.branch(), extras, all).record(table, id);
             missing.forEach(run -> new Runs(table).record(run, id));
+        }
+    }
+
+    /** A registered run is recorded as anyone's. Its cherry-pick must also be judged by its own principal's later runs. */
+    private static void inheritOwners(Lineage table, Lineage original, long id) {
+        Origin ours = Origin.of(table, id);
+        if (ours.runs().isEmpty()) {
+            return;
+        }
+        Stream<Run> owned = Origin.of(original, id).runs().stream()
+                .filter(run -> ours.runs().contains(run.of("")));
+        List<Run> all = Stream.concat(ours.runs().stream(), owned).distinct().toList();
+        if (!all.equals(ours.runs())) {
+            new Origin(ours.branch(), ours.extras(), all).record(table, id);
         }
     }
 

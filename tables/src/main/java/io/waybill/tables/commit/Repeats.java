@@ -397,12 +397,7 @@ public final class Repeats {
                 return new Earlier(receipt, whole, first.extras(), moves.detourOf(addition, table));
             }
         }
-        for (Run run : picked.stream().flatMap(Repeats::withAnyones).toList()) {
-            Receipt receipt = runs.receiptOf(run, head);
-            if (receipt != null) {
-                throw Refusal.alreadyCommitted(run.describe() + " is on the branch already", receipt);
-            }
-        }
+        PickedRuns.requireNew(table, picked, principal, head);
         for (Run run : named) {
             if (!runs.isDue(run, principal, head)
                     && (run.kind() == Run.Kind.FLINK || !UnrecordedRuns.endBefore(table, head, run))) {

@@ -115,6 +115,11 @@ public final class Runs {
         return (skipped ? latest : forgot).stream().noneMatch(last -> mayHavePassed(headId, last, run));
     }
 
+    /** As {@link #isDue}, but also true of a number that was skipped and cannot have been forgotten. */
+    public boolean surelyLacks(Run run, String sender, @Nullable Long headId) {
+        return isDue(run, sender, headId) || neverLanded(run);
+    }
+
     /** The serial of a run that the first storage format kept as its writer's or query's last, or 0. */
     public long oldSerialOf(Run run) {
         Landing old = oldLatest(run);
@@ -188,8 +193,13 @@ public final class Runs {
 
     /** Whether a run has surely landed only in snapshots that another table has too. */
     boolean landedOnlyIn(Lineage other, Run run) {
-        return hasWholeRecord(run)
+        return (hasWholeRecord(run) || neverLanded(run))
                 && recorded(run).stream().allMatch(landing -> other.retains(landing.receipt.snapshotId()));
+    }
+
+    private boolean neverLanded(Run run) {
+        List<Landing> latest = latest(run);
+        return landingsOf(run, latest).isEmpty() && !mayBeForgotten(run, latest);
     }
 
     /** Notes that a run's record may lack some of its landings. */
