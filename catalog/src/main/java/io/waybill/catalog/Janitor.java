@@ -13,6 +13,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Standstills;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Locations;
@@ -101,7 +102,7 @@ final class Janitor {
         Changed.forEach(ledger.rows(), table -> tables.put(table.tableId(), table));
         expirer.forEachInheritor(table -> tables.put(table.tableId(), table));
         tables.values().stream().filter(table -> owns.test(table.name())).forEach(table -> jobs.add(() -> tend(table)));
-        long longAgo = ledger.now() - Dropped.RETENTION.toMillis();
+        long longAgo = ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
         List<Edit> forgotten = FormerName.all(ledger.rows()).stream()
                 .filter(former -> former.atMillis() < longAgo && owns.test(former.name()))
                 .<Edit>map(former -> new Edit.Delete(former.key()))

@@ -32,6 +32,16 @@ class AfterAStandstillTest {
     }
 
     @Test
+    void andMeanwhileItsFilesGetNoStatusAtWhichClientsDeleteThem() {
+        purge();
+        standStill(26);
+        pass(23);
+        String append = TestCatalog.appendOf(file).toString();
+
+        assertThat(catalog.send(Operation.APPEND, "t", append).status()).isEqualTo(422);
+    }
+
+    @Test
     void aPurgeWaitsOutEachStandstillAndNoLonger() {
         purge();
         standStill(26);
