@@ -327,6 +327,36 @@ class RerunsTest extends OnOneTable {
     }
 
     @ParameterizedTest
+    @CsvSource({"WRITER,0", "WRITER,30", "SPARK,0", "SPARK,30"})
+    void norOneThatExpiredBeforeARegister(Engine engine, int hoursBefore) {
+        lands(run(engine, 1));
+        long second = lands(run(engine, 2));
+        fresh().newAppend().appendFile(file(table)).commit();
+        keepOnlyWhatTheFirstFormatDid(engine, 2, second);
+        expireAllButHead(fresh());
+        catalog.advance(Duration.ofHours(hoursBefore));
+        registerAgain();
+
+        isDone(run(engine, 2), second);
+        assertThat(run(engine, 1).status()).isEqualTo(422);
+        lands(run(engine, 3));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WRITER", "SPARK"})
+    void butOneThatIsRolledBackAfterTheRegisterLandsAgain(Engine engine) {
+        lands(run(engine, 1));
+        long second = lands(run(engine, 2));
+        long third = lands(run(engine, 3));
+        keepOnlyWhatTheFirstFormatDid(engine, 3, third);
+        forget(1);
+        registerAgain();
+        fresh().manageSnapshots().rollbackTo(second).commit();
+
+        lands(run(engine, 3));
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
     void forgottenRunsLandAgainAfterARollbackToAnOldTag(Engine engine) {
         for (int number = 1; number <= 9; number++) {

@@ -94,6 +94,12 @@ public final class InheritedRuns {
         for (RowKind kind : List.of(RowKind.LATEST_RUNS, RowKind.FORGOTTEN_RUNS)) {
             kind.forEach(stored, original.tableId(), (name, _) -> series.add(Run.readSeries(name)));
         }
+        // The first storage format's rows stand for those that have not landed since.
+        RowKind.WRITER.forEach(
+                stored, original.tableId(), (name, _) -> series.add(new Run(Run.Kind.WRITER, "", name.text(), 0)));
+        StreamMark.all(stored, original.tableId()).stream()
+                .filter(StreamMark::isSparks)
+                .forEach(mark -> series.add(new Run(Run.Kind.SPARK, "", mark.stream().replaceFirst("^spark ", ""), 0)));
         series.removeIf(run -> !run.rises());
         return series;
     }
