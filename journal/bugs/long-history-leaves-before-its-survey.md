@@ -9,5 +9,4 @@
 - **Test:** `DepartedTablesTest.theNoticesCoverALongHistoryThatLeavesBeforeItIsRead`, `andATableThatLeavesRightAfterAnUpgrade`,
   `aTableWhoseHistoryStorageWillNotShowIsNotedForTheWholeWarehouse`.
 - **Cost:** such an unregister takes as long as reading the history. After a notice for the whole warehouse, a restored cluster deletes no file.
-- **Not covered:** an encrypted table is noted only for its known directories. By reading, `Footprint.departure` also keeps only those
-  of a table that could not be surveyed, so a cluster that was never restored protects no others once the table is erased.
+- **Left:** encrypted tables, and clusters that were never restored, which have [a page of their own](table-leaves-with-unknown-files.md).

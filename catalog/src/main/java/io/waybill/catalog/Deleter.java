@@ -74,6 +74,9 @@ final class Deleter {
     /** Ends a dropped table's day of grace. */
     void makeFinal(Dropped dropped) {
         Transaction transaction = new Transaction(ledger.rows());
+        if (Dropped.hasDeparted(ledger.rows(), dropped.tableId())) {
+            transaction.edit(departures.spareUnknownFiles(dropped.tableId()));
+        }
         dropped.makeFinal(transaction);
         Parallel.await(ledger.propose(transaction.command(null)));
     }

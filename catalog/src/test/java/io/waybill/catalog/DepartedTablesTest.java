@@ -37,6 +37,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
@@ -290,11 +291,98 @@ class DepartedTablesTest {
         assertThat(noticesCover("/other")).isEqualTo(status == 200);
     }
 
-    /** Returns the list of the snapshot that added it. */
-    private String takeAndDeleteANeighboursFile() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soIsAnEncryptedTable(boolean onlyWhileTheNoticesAreWritten) {
+        Runnable commit = encryptedAppendOf(neighboursFile());
+        AtomicBoolean overtaken = new AtomicBoolean();
+        catalog.beforeRead = location -> {
+            if (onlyWhileTheNoticesAreWritten
+                    && location.contains("/departures/")
+                    && overtaken.compareAndSet(false, true)) {
+                commit.run();
+            }
+        };
+        if (onlyWhileTheNoticesAreWritten) {
+            assertThat(catalog.send(Operation.UNREGISTER_TABLE, "t", "").status())
+                    .isEqualTo(503);
+        } else {
+            commit.run();
+        }
+
+        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
+
+        assertThat(noticesCover("/data")).isTrue();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNREGISTER_TABLE", "DROP_TABLE"})
+    void aPurgeSparesWhatAnEncryptedTableMayHaveTakenAlong(Operation leaving) {
+        String file = neighboursFile();
+        encryptedAppendOf(file).run();
+        catalog.send(leaving, "t", "");
+        sweepAfter(26, 1);
+
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "stays", Map.of("purgeRequested", "true"));
+        sweepAfter(26, 1);
+
+        assertThat(catalog.io.fileExists(file)).isEqualTo(leaving == Operation.UNREGISTER_TABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void andOneWhoseHistoryStorageDidNotShowWithinItsDay(boolean staysArchived) {
+        String list = takeAndDeleteANeighboursFile();
+        Table apart = catalog.create("apart", PartitionSpec.unpartitioned(), Map.of());
+        DataFile unshared = Lake.file(apart);
+        apart.newFastAppend().appendFile(unshared).commit();
+        AtomicBoolean archived = new AtomicBoolean(true);
+        catalog.beforeRead = location -> {
+            if (archived.get() && location.equals(list)) {
+                throw new IllegalStateException("InvalidObjectState");
+            }
+        };
+        String last = catalog.load("t").metadataFileLocation();
+        catalog.send(Operation.DROP_TABLE, "t", "");
+        sweepAfter(26);
+        register(last);
+        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "copy", ""));
+        archived.set(staysArchived);
+        sweepAfter(26, 1);
+
+        for (String name : List.of("stays", "apart")) {
+            catalog.get(catalog.owner, Operation.DROP_TABLE, name, Map.of("purgeRequested", "true"));
+        }
+        sweepAfter(26, 1);
+
+        assertThat(catalog.io.fileExists(catalog.warehouse + "/data/own.parquet"))
+                .isTrue();
+        assertThat(catalog.io.fileExists(unshared.location())).isEqualTo(staysArchived);
+    }
+
+    /** Creates the table, and returns its first commit. */
+    private Runnable encryptedAppendOf(String file) {
+        Table table = catalog.create("t", PartitionSpec.unpartitioned(), Map.of("format-version", "3"));
+        TestCatalog.metadata(catalog.send(Operation.COMMIT_TABLE, "t", """
+                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"encryption.key-id": "m"}},
+                 {"action": "add-encryption-key", "encryption-key": {"key-id": "k", "encrypted-key-metadata": "AA=="}}]}"""));
+        Prepared append = Prepared.append(table, at(file));
+        ObjectNode request = append.request();
+        OnOneTable.snapshotIn(request).put("key-id", "k");
+        catalog.io.addFile(append.snapshot().manifestListLocation(), "AGS1".getBytes(UTF_8));
+        return () -> TestCatalog.metadata(catalog.send(Operation.COMMIT_TABLE, "t", request.toString()));
+    }
+
+    private String neighboursFile() {
         String file = catalog.warehouse + "/data/own.parquet";
         catalog.io.addFile(file, new byte[100]);
         catalog.create("stays", shared).newFastAppend().appendFile(at(file)).commit();
+        return file;
+    }
+
+    /** Returns the list of the snapshot that added it. */
+    private String takeAndDeleteANeighboursFile() {
+        String file = neighboursFile();
         Table table = catalog.create("t", Map.of());
         table.newFastAppend().appendFile(at(file)).commit();
         String list = table.currentSnapshot().manifestListLocation();

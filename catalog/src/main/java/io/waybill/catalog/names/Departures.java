@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
@@ -12,6 +13,7 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.Overlay;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -33,11 +35,9 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
 
     /** Returns the table's directories, which the notices now cover. */
     public List<String> note(long tableId, String uuid) {
-        boolean surveyed = survey(tableId);
-        List<String> covered = Footprint.directories(ledger.rows(), tableId);
-        List<String> directories = surveyed
-                ? covered
-                : Stream.concat(covered.stream(), warehouse.roots().stream()).toList();
+        survey(tableId);
+        List<String> covered = directories(new Overlay(ledger.rows(), List.of()), tableId);
+        List<String> directories = covered;
         while (directories.size() > MAX_DIRECTORIES) {
             int deepest = directories.stream().mapToInt(SLASH::countIn).max().orElseThrow();
             directories = directories.stream()
@@ -62,11 +62,28 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
         return covered;
     }
 
-    /** Returns false if storage will not show all its files, which must not keep a table from leaving. */
-    private boolean survey(long tableId) {
+    /** Where a table may have files: in the whole warehouse, if the catalog cannot read all that it names. */
+    public List<String> directories(Overlay rows, long tableId) {
+        // In this order, since a survey enters the directories before it ends the doubt.
+        List<String> roots = Footprint.mayBeAnywhere(rows, tableId) ? warehouse.roots() : List.of();
+        return Stream.concat(Footprint.directories(rows, tableId).stream(), roots.stream())
+                .toList();
+    }
+
+    /** Keeps every purge from the files of a table that has left for good, if even now they cannot be found out. */
+    public List<Edit> spareUnknownFiles(long tableId) {
+        survey(tableId);
+        if (!Footprint.mayBeAnywhere(new Overlay(ledger.rows(), List.of()), tableId)) {
+            return List.of();
+        }
+        LOG.warn("Table {} has left with files that the catalog cannot read, so no purge deletes again", tableId);
+        return warehouse.roots().stream().map(Footprint::departureFrom).toList();
+    }
+
+    /** That storage will not show all its files must not keep a table from leaving. */
+    private void survey(long tableId) {
         try {
             Footprints.surveyNow(tableId, ledger, warehouse);
-            return true;
         } catch (StorageException e) {
             if (!e.isArchived() && !e.wasDenied()) {
                 throw e;
@@ -75,7 +92,6 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
                     "Table {} is noted as leaving with files anywhere, so after a restore the catalog deletes none: {}",
                     tableId,
                     MetadataJson.quote(String.valueOf(e.getMessage())));
-            return false;
         }
     }
 

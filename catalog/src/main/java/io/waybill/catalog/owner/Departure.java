@@ -7,7 +7,6 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.Footprint;
 import java.util.OptionalLong;
 import java.util.Set;
 
@@ -32,7 +31,7 @@ public final class Departure implements Change {
     /** It leaves the table's rows alone, or it could land without a metadata file. */
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
-        if (!covered.containsAll(Footprint.directories(draft.lineage().rows(), draft.tableId()))) {
+        if (!covered.containsAll(departures.directories(draft.lineage().rows(), draft.tableId()))) {
             noted = OptionalLong.empty(); // A commit has brought a directory while the notices were being written.
         }
     }

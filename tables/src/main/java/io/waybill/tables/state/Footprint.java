@@ -101,7 +101,7 @@ public final class Footprint {
     }
 
     /** Whether the index may lack some of a table's directories. */
-    static boolean mayBeAnywhere(Overlay rows, long tableId) {
+    public static boolean mayBeAnywhere(Overlay rows, long tableId) {
         return !Arrays.equals(rows.get(completeKey()), edition())
                 || rows.get(unknownKey(tableId)) != null
                 || rows.get(key(tableId, UNREADABLE, Use.WRITTEN)) != null;
@@ -163,6 +163,12 @@ public final class Footprint {
             }
         });
         return edits;
+    }
+
+    /** Enters it for a whole directory. */
+    public static Edit departureFrom(String directory) {
+        return new Edit.Put(
+                key(DEPARTED, directory, Use.WRITTEN), new Packer().number(DEPARTED).pack());
     }
 
     /** The directories under which a table is entered. */
