@@ -102,7 +102,8 @@ final class Janitor {
         Changed.forEach(ledger.rows(), table -> tables.put(table.tableId(), table));
         expirer.forEachInheritor(table -> tables.put(table.tableId(), table));
         tables.values().stream().filter(table -> owns.test(table.name())).forEach(table -> jobs.add(() -> tend(table)));
-        long longAgo = ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
+        long longAgo =
+                ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
         List<Edit> forgotten = FormerName.all(ledger.rows()).stream()
                 .filter(former -> former.atMillis() < longAgo && owns.test(former.name()))
                 .<Edit>map(former -> new Edit.Delete(former.key()))

@@ -168,7 +168,8 @@ public final class Footprint {
     /** Enters it for a whole directory. */
     public static Edit departureFrom(String directory) {
         return new Edit.Put(
-                key(DEPARTED, directory, Use.WRITTEN), new Packer().number(DEPARTED).pack());
+                key(DEPARTED, directory, Use.WRITTEN),
+                new Packer().number(DEPARTED).pack());
     }
 
     /** The directories under which a table is entered. */

@@ -99,7 +99,8 @@ public final class InheritedRuns {
                 stored, original.tableId(), (name, _) -> series.add(new Run(Run.Kind.WRITER, "", name.text(), 0)));
         StreamMark.all(stored, original.tableId()).stream()
                 .filter(StreamMark::isSparks)
-                .forEach(mark -> series.add(new Run(Run.Kind.SPARK, "", mark.stream().replaceFirst("^spark ", ""), 0)));
+                .forEach(mark ->
+                        series.add(new Run(Run.Kind.SPARK, "", mark.stream().replaceFirst("^spark ", ""), 0)));
         series.removeIf(run -> !run.rises());
         return series;
     }
