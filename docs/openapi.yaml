@@ -166,7 +166,7 @@ paths:
     post:
       operationId: undrop
       summary: Bring back the table last dropped under this name, within 24 hours
-      description: One that was dropped without a purge, and lacks files, gives way to the one before it.
+      description: One that was dropped without a purge, and lacks files, gives way to the last that was dropped with one.
       parameters:
         - $ref: '#/components/parameters/Key'
       responses:

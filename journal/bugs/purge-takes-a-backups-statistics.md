@@ -1,8 +1,8 @@
-# A purge took statistics that a backup named
+# A purge takes statistics that a backup names
 
 - **Found by:** the tester `t5-operator`, a model, on real nodes.
 - **Showed:** a neighbour replaced its statistics after a backup. 14 hours later a purge deleted the old file.
-- **Cause:** a purge waited for the next backup only if a neighbour had lost a snapshot or had its UUID.
-- **Fix:** that test is removed. Any neighbour makes it wait.
-- **Test:** `SparedFilesTest.aPurgeSparesStatisticsThatANeighbourHadInABackup`, which failed without the fix.
-- **Cost:** more purges end a backup later.
+- **Cause:** a purge waits for the next backup only if a neighbour has lost a snapshot or has its UUID.
+- **Failed:** any neighbour made it wait. The tester `t5-purges`, a model, then showed that a purge which waits forgets what it has spared, and deletes the data of a neighbour that was
+  dropped without a purge meanwhile. That is worse than lost statistics, so the fix was undone. Purges that wait for the older reasons have that bug too.
+- **Test:** `SparedFilesTest.aPurgeSparesStatisticsThatANeighbourHadInABackup` and `alsoIfThatNeighbourHasLostASnapshot` are expected to fail.

@@ -21,6 +21,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.RowKind;
@@ -97,9 +98,7 @@ final class Deleter {
         boolean gone = false;
         if (dropped.purge()) {
             List<String> directories = purgeable(table);
-            // A neighbour may have named other files when the newest backup was saved.
-            boolean held =
-                    BackupHolds.any(ledger) && !neighbours(table, directories).isEmpty();
+            boolean held = mayHarmBackup(table, neighbours(table, directories));
             Purge purge = new Purge(
                     warehouse,
                     marks,
@@ -228,6 +227,19 @@ final class Deleter {
         return directories.stream()
                 .filter(directory -> isReadableWhole(directory, table))
                 .toList();
+    }
+
+    /**
+     * A neighbour that has lost snapshots may have named other files when the newest backup was saved. So may any copy,
+     * whose earlier metadata files are the table's too.
+     */
+    private boolean mayHarmBackup(TableState table, List<TableState> neighbours) {
+        String uuid = table.definition().metadata().uuid();
+        return BackupHolds.any(ledger)
+                && neighbours.stream()
+                        .anyMatch(it -> it.head().snapshotsAdded()
+                                        > it.list(ListKind.SNAPSHOTS).size()
+                                || it.definition().metadata().uuid().equalsIgnoreCase(uuid));
     }
 
     private boolean isReadableWhole(String directory, TableState table) {

@@ -52,6 +52,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a purge or an expiry must leave, and what an undrop or a register must find. */
 class SparedFilesTest extends OnOneTable {
@@ -105,6 +106,57 @@ class SparedFilesTest extends OnOneTable {
     }
 
     @Test
+    void aPurgeBesideABackupSparesANeighbourThatIsDroppedWithoutOne() {
+        dropBothAroundABackup();
+
+        assertThat(catalog.files).contains(shared.location());
+    }
+
+    @Test
+    @ExpectedToFail("The purge waits for the next backup, and has forgotten by then what it spared")
+    void alsoIfThatNeighbourHasLostASnapshot() {
+        long first = table.currentSnapshot().snapshotId();
+        land(Prepared.append(table, Lake.file(table)));
+        table.expireSnapshots().expireSnapshotId(first).commit();
+
+        dropBothAroundABackup();
+
+        assertThat(catalog.files).contains(shared.location());
+    }
+
+    private void dropBothAroundABackup() {
+        land(Prepared.append(table, shared));
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "old", Map.of("purgeRequested", "true"));
+        catalog.advance(Duration.ofHours(12));
+        BackupHolds.around(catalog.ledger, () -> {});
+        call(Operation.DROP_TABLE, "");
+        sweepAfter(Duration.ofHours(14));
+        for (int night = 0; night < 3; night++) {
+            catalog.advance(Duration.ofHours(13));
+            BackupHolds.around(catalog.ledger, () -> {});
+            sweepAfter(Duration.ofHours(2));
+            sweepAfter(Duration.ofHours(2));
+        }
+    }
+
+    @Test
+    @ExpectedToFail("A neighbour that lacks a list may name anything, and the purge is not run again")
+    void aPurgeEndsBesideATableThatItsEngineHasPurged() {
+        land(Prepared.append(table, shared));
+        String list = table.currentSnapshot().manifestListLocation();
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "old", Map.of("purgeRequested", "true"));
+        catalog.advance(Duration.ofHours(12));
+        call(Operation.DROP_TABLE, "");
+        catalog.io.deleteFile(list);
+
+        sweepAfter(Duration.ofHours(14));
+        sweepAfter(Duration.ofDays(3));
+
+        assertThat(catalog.files).doesNotContain(own.location());
+    }
+
+    @Test
+    @ExpectedToFail("A purge waits for the next backup only if a neighbour has lost a snapshot or is a copy")
     void aPurgeSparesStatisticsThatANeighbourHadInABackup() {
         long snapshot = table.currentSnapshot().snapshotId();
         table.updateStatistics()

@@ -43,6 +43,28 @@ class UndropTest {
         assertThat(TestCatalog.text(reply)).contains(list);
     }
 
+    @Test
+    void noneGivesWayToATableThatHasLeft() {
+        catalog.create("t", Map.of());
+        catalog.send(Operation.UNREGISTER_TABLE, "t", "");
+        catalog.io.deleteFile(listOf(fillAndDrop(false)));
+
+        assertThat(undrop().status()).isEqualTo(422);
+    }
+
+    @Test
+    void norToAnEarlierVersionOfItself() {
+        String register = "{\"name\": \"t\", \"metadata-location\": \"%s\"}"
+                .formatted(fillAndDrop(true).metadataFileLocation());
+        TestCatalog.metadata(catalog.send(Operation.REGISTER_TABLE, "", register));
+        catalog.append("t");
+        String list = listOf(catalog.load("t"));
+        catalog.send(Operation.DROP_TABLE, "t", "");
+        catalog.io.deleteFile(list);
+
+        assertThat(undrop().status()).isEqualTo(422);
+    }
+
     private TableMetadata fillAndDrop(boolean purge) {
         catalog.create("t", Map.of());
         catalog.append("t");

@@ -1,7 +1,6 @@
 package io.waybill.catalog.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
@@ -12,14 +11,21 @@ import io.waybill.tables.cleanup.MissingFiles;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.TableState;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.util.JsonUtil;
 
 /** The operations that change only what a table is called. */
 public final class TableNames {
-    private static final int MAX_DROPS_TRIED = 100;
+    private record Undoable(Dropped drop, TableState table) {
+        String uuid() {
+            return table.definition().metadata().uuid();
+        }
+    }
 
     private TableNames() {}
 
@@ -40,8 +46,8 @@ public final class TableNames {
     }
 
     /**
-     * An engine may have deleted the files itself, as Spark does to purge. That table stays dropped, and the one that
-     * had the name before it is tried.
+     * An engine may have deleted the files itself, as Spark does to purge. That table stays dropped, and gives way to
+     * the last of its name that the catalog is to purge, since nothing else could save that one.
      *
      * @param mend takes out the older snapshots that have lost files
      */
@@ -52,29 +58,32 @@ public final class TableNames {
             Warehouse warehouse,
             Consumer<TableState> mend) {
         Parallel.await(ledger.sync()); // No condition covers the time.
-        Refusal refusal = null;
-        for (Dropped dropped : Iterables.limit(Dropped.newestFirst(transaction, name), MAX_DROPS_TRIED)) {
-            TableState table = TableState.read(ledger, dropped.tableId(), null);
-            if (table == null || !transaction.exists(dropped.key()) || !dropped.canBeUndone(transaction, ledger)) {
-                break;
-            }
-            String missing = MissingFiles.first(table, warehouse);
-            if (missing == null) {
-                Names.take(transaction, name, Names.tableRow(dropped.tableId()));
-                mend.accept(table);
-                dropped.undo(transaction);
-                new Changed(dropped.tableId(), name).record(transaction);
-                return Outcome.done();
-            }
-            refusal = new Refusal(
-                    Problem.UNPROCESSABLE, "Cannot bring back " + name + ": its file " + missing + " is gone");
-            if (dropped.purge()) {
-                break; // Whoever wants this one must hear of its missing file before the rest go.
-            }
+        List<Dropped> drops = Dropped.newestFirst(transaction, name);
+        Undoable chosen = undoable(drops.stream(), transaction, ledger)
+                .orElseThrow(() -> new Refusal(
+                        Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours"));
+        String missing = MissingFiles.first(chosen.table, warehouse);
+        if (missing != null) {
+            Undoable last = chosen;
+            chosen = undoable(drops.stream().filter(Dropped::purge), transaction, ledger)
+                    .filter(it -> !it.uuid().equalsIgnoreCase(last.uuid()))
+                    .filter(it -> MissingFiles.first(it.table, warehouse) == null)
+                    .orElseThrow(() -> new Refusal(
+                            Problem.UNPROCESSABLE, "Cannot bring back " + name + ": its file " + missing + " is gone"));
         }
-        throw refusal != null
-                ? refusal
-                : new Refusal(Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours");
+        Names.take(transaction, name, Names.tableRow(chosen.table.id()));
+        mend.accept(chosen.table);
+        chosen.drop.undo(transaction);
+        new Changed(chosen.table.id(), name).record(transaction);
+        return Outcome.done();
+    }
+
+    /** The first of them, if it can still be undone. */
+    private static Optional<Undoable> undoable(Stream<Dropped> drops, Transaction transaction, Ledger ledger) {
+        return drops.findFirst()
+                .filter(drop -> transaction.exists(drop.key()) && drop.canBeUndone(transaction, ledger))
+                .flatMap(drop -> Optional.ofNullable(TableState.read(ledger, drop.tableId(), null))
+                        .map(table -> new Undoable(drop, table)));
     }
 
     private static long require(Transaction transaction, TableIdentifier name) {
