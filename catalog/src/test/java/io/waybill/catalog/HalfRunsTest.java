@@ -217,6 +217,21 @@ class HalfRunsTest extends OnOneTable {
         assertThat(run(2).status()).isEqualTo(422);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Only the record of a part is asked, and it lapses a day after its snapshot expires",
+            withExceptions = AssertionError.class)
+    void aPartIsKnownDaysAfterItHasExpiredThoughALaterRunWasRolledBack() {
+        Snapshot first = inTwoSnapshots(1);
+        Snapshot second = inTwoSnapshots(2);
+        moveMain(first.parentId());
+        land(Prepared.append(table, file(table)));
+        expire(List.of(first.parentId(), first.snapshotId(), second.parentId(), second.snapshotId()));
+        catalog.advance(Duration.ofHours(30));
+
+        assertThat(run(1).status()).isEqualTo(422);
+    }
+
     /** Returns the second. */
     private Snapshot inTwoSnapshots(int number) {
         return land(Prepared.of(table, draft -> {

@@ -3,9 +3,12 @@ package io.waybill.catalog;
 import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Bytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.Arrays;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
@@ -124,6 +127,40 @@ class LostManifestsTest extends OnOneTable {
 
         assertThat(call(Operation.APPEND, appendOf(live).put("brnach", "x")).status())
                 .isIn(422, 503);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The answer to a stale replacement needs the whole census of main",
+            withExceptions = AssertionError.class)
+    void aReplacementThatLosesARaceIsRefused() {
+        Prepared replacement = Prepared.of(table, _ -> {});
+        replacement.commit(
+                null,
+                TableMetadata.buildFrom(replacement.refresh()).removeRef("main").build());
+        ObjectNode request = replacement
+                .then(draft -> draft.newAppend().appendFile(Lake.file(table)).commit())
+                .request();
+        request.withArray("requirements")
+                .addObject()
+                .put("type", "assert-current-schema-id")
+                .put("current-schema-id", 7);
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isIn(409, 422);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A census does not compare a manifest with what its list says of it",
+            withExceptions = AssertionError.class)
+    void oneThatIsCutShortAtTheEndOfABlockDoesNotPassForWhole() {
+        // Avro ends the header and each block with the same 16 bytes.
+        byte[] marker = Arrays.copyOfRange(content, content.length - 16, content.length);
+        catalog.io.addFile(manifest, Arrays.copyOf(content, Bytes.indexOf(content, marker) + marker.length));
+        append(Lake.file(table));
+        catalog.io.addFile(manifest, content);
+
+        assertThat(append(live)).isEqualTo(422);
     }
 
     private int append(DataFile file) {

@@ -148,6 +148,22 @@ class PickedRunsTest extends OnOneTable {
         isPicked(audited);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A register does not carry over which retained snapshots are behind each gap in the history",
+            withExceptions = AssertionError.class)
+    void aRunThatWaitedOnAuditThroughAnExpiryAndARegisterIsPicked() {
+        long first = lands(1, MAIN);
+        table.manageSnapshots().replaceBranch(AUDIT, first).commit();
+        long audited = lands(2, AUDIT);
+        long other = append();
+        append();
+        expire(base, first, other);
+        registerAgain();
+
+        isPicked(audited);
+    }
+
     private void isPicked(long source) {
         Reply reply = pick(source);
         assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);

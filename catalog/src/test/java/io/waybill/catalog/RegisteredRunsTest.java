@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that is registered again has the runs that its metadata file does not show. */
 class RegisteredRunsTest extends OnOneTable {
@@ -220,6 +221,27 @@ class RegisteredRunsTest extends OnOneTable {
         registerAgain();
 
         isDone(run(1, "main"), first);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Past 32 snapshots without parents, the highest run ever stands in, though it was discarded",
+            withExceptions = AssertionError.class)
+    void aDiscardedRunLandsAgainThoughManyBranchesHaveOutlivedTheirParent() {
+        long first = lands(1, "main");
+        for (int branch = 0; branch < 40; branch++) {
+            table.newFastAppend().appendFile(file(table)).toBranch("b" + branch).commit();
+        }
+        long before = land(Prepared.append(table, file(table))).snapshot().snapshotId();
+        expire(first);
+        long second = lands(2, "main");
+        table.manageSnapshots().rollbackTo(before).commit();
+        expire(second);
+        registerAgain();
+
+        Reply rerun = run(2, "main");
+        assertThat(rerun.status()).as(TestCatalog.text(rerun)).isEqualTo(200);
+        assertThat(rerun.headers()).containsEntry(Headers.REPLAYED, "false");
     }
 
     private long expiredRunOnAudit() {
