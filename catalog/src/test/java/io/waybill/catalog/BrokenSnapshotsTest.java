@@ -337,6 +337,18 @@ class BrokenSnapshotsTest extends OnOneTable {
         assertThat(table.snapshot(broken.snapshotId())).isNull();
     }
 
+    @Test
+    @ExpectedToFail("Before it expires a broken snapshot, an undrop must read the current one")
+    void anArchivedHeadKeepsNoTableWithABrokenSnapshotFromBeingUndropped() {
+        Snapshot broken = append(Map.of());
+        Snapshot head = append(Map.of());
+        call(Operation.DROP_TABLE, "");
+        catalog.io.deleteFile(broken.manifestListLocation());
+        catalog.unopenable.put(head.manifestListLocation(), "InvalidObjectState");
+
+        assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(204);
+    }
+
     private Snapshot append(Map<String, String> summary) {
         land(Prepared.append(table, summary, Lake.files(table, 1)));
         return table.currentSnapshot();

@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
 class DepartedTablesTest {
@@ -358,6 +359,22 @@ class DepartedTablesTest {
         assertThat(catalog.io.fileExists(catalog.warehouse + "/data/own.parquet"))
                 .isTrue();
         assertThat(catalog.io.fileExists(unshared.location())).isEqualTo(staysArchived);
+    }
+
+    @Test
+    @ExpectedToFail("A table that left unread may name any file, so no purge in the warehouse deletes again")
+    void aPurgeDeletesAFileThatWasWrittenAfterAnEncryptedTableLeft() {
+        encryptedAppendOf(neighboursFile()).run();
+        TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
+        Table apart = catalog.create("apart", PartitionSpec.unpartitioned(), Map.of());
+        DataFile unshared = Lake.file(apart);
+        apart.newFastAppend().appendFile(unshared).commit();
+        sweepAfter(26, 1);
+
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "apart", Map.of("purgeRequested", "true"));
+        sweepAfter(26, 1);
+
+        assertThat(catalog.io.fileExists(unshared.location())).isFalse();
     }
 
     /** Creates the table, and returns its first commit. */

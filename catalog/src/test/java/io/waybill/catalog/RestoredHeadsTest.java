@@ -164,6 +164,23 @@ class RestoredHeadsTest extends OnOneTable {
         assertThat(commit(Prepared.append(table)).status()).isEqualTo(200);
     }
 
+    @Test
+    @ExpectedToFail("A rollback moves the time in main's log, which is taken for the time that its head landed")
+    void aRollbackToASnapshotThatIsDatedAheadIsSearchedToo() {
+        String lost = manifestDatedAhead("main");
+        long ahead = table.currentSnapshot().snapshotId();
+        table.rewriteManifests().clusterBy(_ -> 0).commit();
+        catalog.io.deleteFile(lost);
+        restore();
+        catalog.advance(Duration.ofMinutes(10));
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [
+                  {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(ahead)));
+
+        assertThat(appendTo("main")).isEqualTo(503);
+    }
+
     private String manifestDatedAhead(String branch) {
         table.manageSnapshots().createBranch("audit").commit();
         Prepared append = Prepared.of(

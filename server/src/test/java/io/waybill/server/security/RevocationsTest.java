@@ -184,6 +184,21 @@ class RevocationsTest {
         assertThat(book.current().join().accounts().get("etl").secret()).isEqualTo(Tokens.hash("given again"));
     }
 
+    @Test
+    @ExpectedToFail("Both clusters write a notice of the same number, which the restored one has already counted")
+    void aTakeoverRepeatsTheRevocationOfAGrantThatTheRestoredClusterHasLowered() {
+        addWriter("etl");
+        RuleEditor old = editor;
+        restore(backUp());
+        assertThat(book.current().join().grants()).hasSize(1);
+        grant("etl", Level.READ);
+        old.set(ADMIN, new Grant("etl", Level.NONE, Scope.CATALOG));
+
+        ledger.propose(Takeover.of(ledger)).join();
+
+        assertThat(book.current().join().grants()).isEmpty();
+    }
+
     private void addWriter(String name) {
         editor.add(ADMIN, name, Tokens.hash("secret"));
         grant(name, Level.WRITE);
