@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg's expiry in a transaction deletes lists and manifests before the commit that builds on them is sent. */
 @ParameterizedClass
@@ -73,21 +74,21 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Nothing shows what an expired step did unless it is an append, so it gets 409",
+            withExceptions = AssertionError.class)
     void andAMixOfSteps() {
         DataFile brief = file(table);
         DataFile compacted = file(table);
         DataFile late = file(table);
         Prepared steps = Prepared.append(table, brief)
-                .then(draft -> draft.newRewrite()
-                        .validateFromSnapshot(draft.currentSnapshot().snapshotId())
-                        .deleteFile(first)
-                        .deleteFile(brief)
-                        .addFile(compacted)
-                        .commit())
+                .then(compact(first, compacted))
+                .then(delete(brief))
                 .then(ExpiringTransactionsTest::regroup)
                 .then(append(late));
 
         assertLands(steps, second, compacted, late);
+        assertThat(call(Operation.APPEND, appendOf(first)).status()).isEqualTo(422);
     }
 
     @Test
@@ -105,21 +106,17 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void aCompactedFileStaysGuardedIfTheLastStepIsADelete() {
+    void anExpiredStepCannotAddACompactedFileForTheNextToCompactAgain() {
+        DataFile compacted = file(table);
+        land(Prepared.of(table, compact(first, compacted)));
         table.manageSnapshots()
                 .createTag("kept", table.currentSnapshot().snapshotId())
                 .commit();
-        DataFile compacted = file(table);
-        Prepared steps = Prepared.of(
-                        table,
-                        draft -> draft.newRewrite()
-                                .deleteFile(first)
-                                .addFile(compacted)
-                                .commit())
-                .then(delete(second));
-        assertLands(steps, compacted);
 
-        assertThat(call(Operation.APPEND, appendOf(first)).status()).isEqualTo(422);
+        send(Prepared.append(table, first).then(compact(first, file(table))).then(ExpiringTransactionsTest::expire));
+
+        table.refresh();
+        assertThat(Lake.live(table, "main")).containsExactlyInAnyOrder(second.location(), compacted.location());
     }
 
     @Test
@@ -225,8 +222,9 @@ class ExpiringTransactionsTest extends OnOneTable {
     @Test
     void butNotWithAForeignFileInAnExpiredStep() {
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
         Prepared steps = Prepared.append(table, file(other))
-                .then(ExpiringTransactionsTest::regroup)
+                .then(draft -> draft.newAppend().appendFile(file(table)).commit())
                 .then(append(file(table)))
                 .then(ExpiringTransactionsTest::expire);
 
@@ -301,6 +299,14 @@ class ExpiringTransactionsTest extends OnOneTable {
 
     private static Consumer<Table> delete(DataFile file) {
         return draft -> draft.newDelete().deleteFile(file).commit();
+    }
+
+    private static Consumer<Table> compact(DataFile input, DataFile output) {
+        return draft -> draft.newRewrite()
+                .validateFromSnapshot(draft.currentSnapshot().snapshotId())
+                .deleteFile(input)
+                .addFile(output)
+                .commit();
     }
 
     private static void regroup(Table draft) {

@@ -198,6 +198,21 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The tag returns with the commit, and the expiry deletes its files before that",
+            withExceptions = AssertionError.class)
+    void anExpiryInTheTransactionThatBringsMainBackHasASecondRef() {
+        expire(OLD);
+        removeRef(SnapshotRef.MAIN_BRANCH);
+        table.refresh();
+
+        Transaction transaction = table.newTransaction();
+        transaction.newAppend().appendFile(Lake.file(table)).commit();
+
+        assertThat(transaction.table().refs()).hasSize(2);
+    }
+
+    @Test
     void aUserCanRemoveIt() {
         expire(OLD);
 

@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Map;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -90,6 +92,45 @@ class StockLibraryTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The table is due a census, which needs the list that the expiry has deleted, so it gets 503",
+            withExceptions = AssertionError.class)
+    void andOneOnATableThatWasJustRegistered() {
+        land(Prepared.append(table, file(table)));
+        land(Prepared.append(table, file(table)));
+        registerAgain();
+        catalog.failOver();
+        table.refresh();
+
+        Reply reply = commit(Prepared.append(table, file(table)).then(StockLibraryTest::expire));
+
+        assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "To keep the delete file, the catalog lists a manifest that the expiry has deleted",
+            withExceptions = NotFoundException.class)
+    void aCompactionThatExpiresItsParentLeavesMainReadable() {
+        DataFile input = file(table);
+        land(Prepared.append(table, input));
+        land(Prepared.of(table, StockLibraryTest::deleteByEquality));
+        land(Prepared.append(table, file(table)));
+
+        land(Prepared.of(
+                        table,
+                        draft -> draft.newRewrite()
+                                .validateFromSnapshot(draft.currentSnapshot().snapshotId())
+                                .dataSequenceNumber(1)
+                                .deleteFile(input)
+                                .addFile(file(table))
+                                .commit())
+                .then(StockLibraryTest::expire));
+
+        assertThat(table.newScan().planFiles()).hasSize(2);
+    }
+
+    @Test
     @ExpectedToFail("Iceberg gives up a change of refs, unsent, if any commit has landed since it began")
     void aTagLandsBesideAnAppend() {
         long first = land(Prepared.append(table, file(table))).snapshot().snapshotId();
@@ -111,6 +152,17 @@ class StockLibraryTest extends OnOneTable {
         transaction.commitTransaction();
 
         assertThat(table.schema().findField("note")).isNotNull();
+    }
+
+    private static void deleteByEquality(Table draft) {
+        draft.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(draft.spec())
+                        .ofEqualityDeletes(1)
+                        .withPath(Lake.write(draft))
+                        .withFileSizeInBytes(file(draft).fileSizeInBytes())
+                        .withRecordCount(1)
+                        .build())
+                .commit();
     }
 
     private static void expire(Table draft) {

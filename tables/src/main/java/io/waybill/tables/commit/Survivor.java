@@ -9,11 +9,14 @@ import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +93,7 @@ final class Survivor {
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
         NeededDeletes needed = NeededDeletes.among(removed, added, carried, manifests);
         if (!(claims.hold() || canBePutRight(claims.list(), baseList, created))
+                || (steps.size() > 1 && !onlyAppends(added))
                 || !needed.files().isEmpty()
                 || created.stream().anyMatch(it -> it.manifest().sequenceNumber() > snapshot.sequenceNumber())
                 || Delta.renumbers(snapshot, before, kept)
@@ -111,6 +115,18 @@ final class Survivor {
                 manifests
                         .warehouse()
                         .checkDataFiles(added.stream().map(FileEntry::path).toList(), Map.of()));
+    }
+
+    /**
+     * The survivor's files cannot show what any other kind of step did. And a retry may reuse a merged manifest, which
+     * spells out a lost attempt's sequence numbers.
+     */
+    private boolean onlyAppends(List<FileEntry> added) {
+        Map<Long, Long> numbers = new HashMap<>();
+        steps.forEach(step -> numbers.put(step.id(), step.sequenceNumber()));
+        return steps.stream().allMatch(step -> step.is(DataOperations.APPEND))
+                && added.stream()
+                        .allMatch(it -> Objects.equals(numbers.get(it.snapshotId()), it.effectiveSequenceNumber()));
     }
 
     /** Whether true counts and ranges are all that its list lacks. */
