@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;

@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static io.waybill.catalog.TestCatalog.appendOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.BackupHolds;
 import java.time.Duration;
 import java.util.List;

@@ -6,6 +6,7 @@ import static io.waybill.catalog.TestCatalog.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.upkeep.Chore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.tables.manifest.Manifest;

@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.catalog.upkeep.Chore;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Stream;

@@ -8,7 +8,7 @@ import static org.apache.iceberg.DataOperations.REPLACE;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.tables.cleanup.Retention;
-import io.waybill.tables.commit.RebaseConsent;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

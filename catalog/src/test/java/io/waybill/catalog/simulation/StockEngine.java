@@ -5,7 +5,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.simulation.Intent.Assertion;
 import io.waybill.catalog.simulation.StockSnapshot.Plan;
-import io.waybill.tables.commit.RebaseConsent;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -24,7 +24,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog holds no secret and decrypts nothing, but it sees to it that every encrypted snapshot keeps its keys. */
-final class Encryption {
+public final class Encryption {
     /** How Iceberg's AES GCM streams begin. */
     private static final byte[] STREAM_MAGIC = "AGS1".getBytes(UTF_8);
 
@@ -36,7 +36,7 @@ final class Encryption {
         return table.propertyAsBoolean(TRUST_WRITERS, false);
     }
 
-    static boolean isOn(Definition table) {
+    public static boolean isOn(Definition table) {
         return masterKey(table) != null;
     }
 

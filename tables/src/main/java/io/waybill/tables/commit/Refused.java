@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Bytes;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.append.Append;
+import io.waybill.tables.commit.delta.SentSnapshot;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;

@@ -13,13 +13,13 @@ import org.apache.iceberg.UpdateRequirement.AssertTableUUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a writer asserts about a table. */
-record Requirements(List<UpdateRequirement> all) {
+public record Requirements(List<UpdateRequirement> all) {
     boolean createsTable() {
         return all.stream().anyMatch(AssertTableDoesNotExist.class::isInstance);
     }
 
     @Nullable
-    String tableUuid() {
+    public String tableUuid() {
         for (UpdateRequirement requirement : all) {
             if (requirement instanceof AssertTableUUID assertion) {
                 return assertion.uuid();
@@ -28,7 +28,7 @@ record Requirements(List<UpdateRequirement> all) {
         return null;
     }
 
-    List<AssertRefSnapshotID> refs() {
+    public List<AssertRefSnapshotID> refs() {
         return all.stream()
                 .filter(AssertRefSnapshotID.class::isInstance)
                 .map(AssertRefSnapshotID.class::cast)
@@ -36,7 +36,7 @@ record Requirements(List<UpdateRequirement> all) {
     }
 
     /** Refuses unless all hold, apart from those on refs: these are returned if they fail, since a rebase may answer them. */
-    List<AssertRefSnapshotID> check(Draft draft) {
+    public List<AssertRefSnapshotID> check(Draft draft) {
         for (UpdateRequirement requirement : all) {
             if (draft.isNew()
                     && !(requirement instanceof AssertTableDoesNotExist
@@ -60,7 +60,7 @@ record Requirements(List<UpdateRequirement> all) {
     }
 
     /** Worded as Iceberg words it, since clients and people search for that. */
-    static Refusal failed(AssertRefSnapshotID assertion, Draft draft, String advice) {
+    public static Refusal failed(AssertRefSnapshotID assertion, Draft draft, String advice) {
         String name = assertion.refName();
         SnapshotRef ref = draft.refs().get(name);
         Long expected = expected(assertion);

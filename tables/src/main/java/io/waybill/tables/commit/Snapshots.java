@@ -4,6 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.Expiry;
+import io.waybill.tables.commit.definition.DefinitionsInUse;
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.fileguard.RewrittenPartitions;
+import io.waybill.tables.commit.rebase.ManifestRebaser;
+import io.waybill.tables.commit.rebase.Summaries;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.Listed;
@@ -39,13 +46,13 @@ public final class Snapshots {
      * @param manifests by path, those of its new manifests that are at hand
      * @param partitions see {@link RewrittenPartitions}
      */
-    record Files(
+    public record Files(
             List<String> added,
             Set<String> removed,
             long source,
             Map<String, AvroFile> manifests,
             Map<String, Integer> partitions) {
-        Files(List<String> added, Set<String> removed, long source, Map<String, AvroFile> manifests) {
+        public Files(List<String> added, Set<String> removed, long source, Map<String, AvroFile> manifests) {
             this(added, removed, source, manifests, Map.of());
         }
     }
@@ -55,12 +62,12 @@ public final class Snapshots {
         this.merger = new ManifestMerger(manifests);
     }
 
-    Manifests manifests() {
+    public Manifests manifests() {
         return manifests;
     }
 
     /** Adds a snapshot unchanged. */
-    void admit(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
+    public void admit(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
         draft.addSnapshot(snapshot, files.source);
         Stream.concat(files.added.stream(), files.manifests.keySet().stream())
                 .forEach(file -> Footprint.addFile(draft, file));
@@ -81,7 +88,7 @@ public final class Snapshots {
      *
      * @param formatVersion the table's at this step of the request, which a later step may upgrade
      */
-    SnapshotInfo build(
+    public SnapshotInfo build(
             Draft draft,
             int formatVersion,
             @Nullable Listed parent,
@@ -132,7 +139,8 @@ public final class Snapshots {
     }
 
     /** The sent snapshot with a list that is written here, and otherwise unchanged. */
-    SnapshotInfo relist(Draft draft, int formatVersion, SnapshotInfo sent, List<Manifest> list, Uploads uploads) {
+    public SnapshotInfo relist(
+            Draft draft, int formatVersion, SnapshotInfo sent, List<Manifest> list, Uploads uploads) {
         SnapshotInfo snapshot = new SnapshotInfo(
                 sent.id(),
                 sent.parentId(),
@@ -149,12 +157,12 @@ public final class Snapshots {
     }
 
     /** Notes the manifests of its parent that a snapshot does without. */
-    void retire(Draft draft, SnapshotInfo snapshot, List<Manifest> dropped) {
+    public void retire(Draft draft, SnapshotInfo snapshot, List<Manifest> dropped) {
         dropped.forEach(manifests::forget);
         Expiry.retire(draft, snapshot, dropped);
     }
 
-    static long sourceOf(String sent) {
+    public static long sourceOf(String sent) {
         return Hashing.murmur3_128().hashString(sent, UTF_8).asLong();
     }
 

@@ -3,6 +3,16 @@ package io.waybill.tables.commit;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.compat.Sender;
+import io.waybill.tables.commit.compat.SharedPuffinFiles;
+import io.waybill.tables.commit.compat.StalePlans;
+import io.waybill.tables.commit.definition.ChosenIds;
+import io.waybill.tables.commit.definition.DefinitionsInUse;
+import io.waybill.tables.commit.definition.UpdateLimits;
+import io.waybill.tables.commit.delta.SentSnapshot;
+import io.waybill.tables.commit.fileguard.GainedCompactions;
+import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;

@@ -3,6 +3,7 @@ package io.waybill.tables.commit;
 import com.google.common.collect.Sets;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.definition.Redefinition;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
@@ -25,7 +26,7 @@ import org.apache.iceberg.StatisticsFileParser;
 import org.apache.iceberg.TableMetadata;
 
 /** Applies a standard commit's updates, other than its new snapshots, to a draft. */
-final class Updates {
+public final class Updates {
     private final Draft draft;
     private final Set<Long> removed = new HashSet<>();
 
@@ -122,7 +123,7 @@ final class Updates {
         return removals;
     }
 
-    static SnapshotRef refOf(MetadataUpdate.SetSnapshotRef update) {
+    public static SnapshotRef refOf(MetadataUpdate.SetSnapshotRef update) {
         return Refusal.ifInvalid(() -> (update.type().equalsIgnoreCase("tag")
                         ? SnapshotRef.tagBuilder(update.snapshotId())
                         : SnapshotRef.branchBuilder(update.snapshotId()))

@@ -1,0 +1,346 @@
+package io.waybill.catalog.tables;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.turns.Turns;
+import io.waybill.catalog.upkeep.Expirer;
+import io.waybill.catalog.upkeep.RestoredTables;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.MissingFiles;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.memory.Content;
+import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.Superseded;
+import io.waybill.tables.state.TableState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/** Shows tables: as they are now, as a commit left them, or as what has changed. */
+public final class TableReads {
+    /** A receipt stays small, so it describes no version that has more refs than this. */
+    private static final int MOST_REFS_IN_RECEIPT = 16;
+
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Turns turns;
+    private final Warehouse warehouse;
+    private final RestoredTables restored;
+
+    public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, RestoredTables restored) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.turns = turns;
+        this.warehouse = warehouse;
+        this.restored = restored;
+    }
+
+    public Reply exists(Request request) {
+        Parallel.await(ledger.sync());
+        resolve(request.table());
+        return Reply.noContent();
+    }
+
+    public Reply load(Request request) {
+        String mode = request.parameters().getOrDefault("snapshots", "all").toLowerCase(Locale.ROOT);
+        if (!mode.equals("all") && !mode.equals("refs")) {
+            throw Refusal.badRequest("snapshots must be all or refs");
+        }
+        boolean refsOnly = mode.equals("refs");
+        return fromNewest(request, true, table -> {
+            String tag = tagOf(table, refsOnly);
+            return request.parameters().getOrDefault("if-none-match", "").contains(tag)
+                    ? new Reply(304, Map.of("ETag", tag), new byte[0], false)
+                    : show(table, refsOnly);
+        });
+    }
+
+    /** What a client that holds an earlier version needs in order to have this one. */
+    public Reply changes(Request request) {
+        if (request.parameters().containsKey("newest")) {
+            return glance(request, positive(request, "newest"));
+        }
+        if (request.parameters().containsKey("until")) {
+            return historyUntil(request);
+        }
+        int maxSnapshots = positive(request, "max-snapshots");
+        Long from = snapshotId(request, "from-snapshot");
+        return fromNewest(request, request.flag("file"), table -> {
+            long held = versionIn(request.parameters().get("since"), table);
+            String fields = "\"token\":\"" + tokenOf(table) + "\"," + sizesField(table) + locationField(table);
+            boolean defersSchemas =
+                    maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();
+            if (table.head().extendsVersion(held)
+                    && !(defersSchemas && table.head().definedAt() > held)) {
+                return reply(fields + "\"full\":false,", MetadataJson.since(table, held));
+            }
+            fields += "\"full\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",";
+            return defersSchemas
+                            || from != null
+                            || table.list(ListKind.SNAPSHOTS).size() > maxSnapshots
+                    ? reply(
+                            fields + "\"deferred\":true,",
+                            MetadataJson.withoutHistory(table, from == null ? Long.MAX_VALUE : ordinalOf(table, from)))
+                    : reply(fields, MetadataJson.whole(table));
+        });
+    }
+
+    /** Where a snapshot is or was in the list, or else the list's start. */
+    private long ordinalOf(TableState table, long snapshotId) {
+        Lineage.Landed landed = new Lineage(table.id(), new Overlay(ledger.rows(), List.of())).landed(snapshotId);
+        return landed == null ? 0 : landed.ordinal();
+    }
+
+    /** The history that an earlier answer deferred. It belongs to that load, so it takes no turn. */
+    private Reply historyUntil(Request request) {
+        return pipeline.untilDecided(() -> {
+            TableState table = newest(request.table(), false);
+            if (table == null) {
+                return null;
+            }
+            long version = versionIn(request.parameters().get("until"), table);
+            if (version < 1 || version > table.head().version()) {
+                throw new Refusal(
+                        Problem.NO_SUCH_TABLE,
+                        "The table that was loaded as " + request.table() + " is no longer there");
+            }
+            return reply("", MetadataJson.until(table, version));
+        });
+    }
+
+    /** For people: the end of a history, in a reply that does not grow with it. There is no token to go on from. */
+    private Reply glance(Request request, int count) {
+        return fromNewest(request, false, table -> reply(sizesField(table), MetadataJson.newest(table, count)));
+    }
+
+    /**
+     * An append's receipt. For a sender that says which versions it holds, it adds those that the append made, as
+     * {@link #changes} gives one without its history. Whoever may write a table may read it.
+     */
+    public Reply afterAppend(Request request, ObjectNode receipt, List<TableState> made) {
+        String held = request.parameters().get("held");
+        List<String> tokens = held == null ? List.of() : List.of(held.split(",", -1));
+        if (made.isEmpty()
+                || tokens.size() != made.size()
+                || made.stream().anyMatch(table -> table.refs().size() > MOST_REFS_IN_RECEIPT)) {
+            return Reply.json(receipt);
+        }
+        ArrayNode versions = receipt.objectNode().arrayNode();
+        try {
+            Streams.forEachPair(
+                    made.stream(),
+                    tokens.stream(),
+                    (table, token) -> versions.addRawValue(new RawValue(briefly(table, versionIn(token, table)))));
+        } catch (Superseded | NoRoom _) {
+            // The append has landed, and its sender can load instead.
+            return Reply.json(receipt);
+        }
+        return Reply.json(receipt.set("versions", versions));
+    }
+
+    private String briefly(TableState table, long held) {
+        return "{\"token\":\"" + tokenOf(table) + "\"," + sizesField(table) + locationField(table)
+                + "\"full\":true,\"deferred\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",\"metadata\":"
+                + new String(Segment.join(MetadataJson.headSince(table, held)).bytes(), UTF_8) + "}";
+    }
+
+    /**
+     * The table exactly as a commit left it, or as it is now if that version's file is gone.
+     *
+     * @param named where the request itself says that the file is
+     */
+    public Reply afterCommit(Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
+        if (made != null && made.head().file() == null) {
+            // Its history has outgrown its file. If this commit set a retention, that may make room.
+            Optional.ofNullable(Changed.of(ledger.rows(), made.id()))
+                    .ifPresent(table -> new Expirer(ledger, pipeline).expire(table, new Transaction(ledger.rows())));
+        }
+        return pipeline.untilDecided(() -> asLeftBy(receipt, named, made, mayRead));
+    }
+
+    private Reply asLeftBy(Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
+        TableState table = made != null ? made : pipeline.committed(receipt.tableId());
+        if (table == null || (made == null && Dropped.isPastItsDay(ledger, receipt.tableId()))) {
+            throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
+        }
+        if (table.head().version() == receipt.version() && table.head().file() != null) {
+            return show(table, false);
+        }
+        for (String location : Sets.newLinkedHashSet(
+                Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
+            byte[] file = warehouse.contains(location) ? warehouse.readIfPresent(location) : null;
+            if (file != null && !namesMissingLists(file, table)) {
+                return showFile(location, file);
+            }
+        }
+        // Asked again afterwards, since a rename may come while the file is written.
+        TableState later = mayRead.test(receipt.tableId()) ? pipeline.filed(receipt.tableId()) : null;
+        if (later == null || !mayRead.test(receipt.tableId())) {
+            throw Refusal.alreadyCommitted(
+                    "Its own version has no file, and the caller may not read a later one", receipt);
+        }
+        return show(later, false);
+    }
+
+    private boolean namesMissingLists(byte[] file, TableState now) {
+        return now.head().snapshotsAdded() > now.list(ListKind.SNAPSHOTS).size()
+                && MissingFiles.amongExpired(
+                        file, new Lineage(now.id(), new Overlay(ledger.rows(), List.of()))::retains, warehouse);
+    }
+
+    /** A compressed file is passed on as it is, since its text is several times its size. */
+    private static Reply showFile(String location, byte[] file) {
+        String field = "\"metadata-location\":" + MetadataJson.quote(location) + ",";
+        Segment compressed = Segment.ofGzip(file);
+        if (compressed != null) {
+            return reply(field, List.of(compressed));
+        }
+        byte[] start = ("{" + field + "\"metadata\":").getBytes(UTF_8);
+        return new Reply(
+                200, Map.of(), Content.of(List.of(start, MetadataFiles.text(location, file), new byte[] {'}'})), false);
+    }
+
+    private Reply fromNewest(Request request, boolean withFile, Function<TableState, Reply> render) {
+        turns.beforeLoad(request.table(), request.caller().client());
+        return pipeline.untilDecided(() -> {
+            TableState table = newest(request.table(), withFile);
+            return table == null || !isServable(request.table(), table) ? null : render.apply(table);
+        });
+    }
+
+    /** False if its list has gone only because a later version has come. */
+    private boolean isServable(TableIdentifier name, TableState table) {
+        String lost = restored.lostList(table);
+        TableState later = lost == null ? null : newest(name, false);
+        if (lost != null
+                && later != null
+                && later.id() == table.id()
+                && later.refs().equals(table.refs())) {
+            throw new Refusal(Problem.UNPROCESSABLE, RestoredTables.reason(name, lost));
+        }
+        return lost == null;
+    }
+
+    /** Null if the table lost the name meanwhile, since the version may have been made under another. */
+    private @Nullable TableState newest(TableIdentifier name, boolean withFile) {
+        Parallel.await(ledger.sync());
+        List<FormerName> losses = FormerName.of(ledger.rows(), name);
+        long tableId = resolve(name);
+        TableState table = withFile ? pipeline.loaded(tableId) : pipeline.committed(tableId);
+        if (table == null) {
+            throw Names.noSuchTable(name);
+        }
+        boolean keptName = Objects.equals(Names.tableId(ledger.rows().get(Names.key(name))), tableId)
+                && FormerName.of(ledger.rows(), name).equals(losses);
+        return keptName ? table : null;
+    }
+
+    private long resolve(TableIdentifier name) {
+        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+        if (tableId == null) {
+            throw Names.noSuchTable(name);
+        }
+        return tableId;
+    }
+
+    private static Reply show(TableState table, boolean refsOnly) {
+        List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.whole(table);
+        return new Reply(
+                200,
+                Map.of("ETag", tagOf(table, refsOnly)),
+                MetadataJson.gzipInside(locationField(table), metadata),
+                true);
+    }
+
+    private static Reply reply(String fields, List<Segment> metadata) {
+        return new Reply(200, Map.of(), MetadataJson.gzipInside(fields, metadata), true);
+    }
+
+    /** A parameter that sets a limit, which is none if it is absent. */
+    private static int positive(Request request, String name) {
+        String text = request.parameters().get(name);
+        Integer number = text == null ? Integer.valueOf(Integer.MAX_VALUE) : Ints.tryParse(text);
+        if (number == null || number < 1) {
+            throw Refusal.badRequest(name + " must be a positive number");
+        }
+        return number;
+    }
+
+    private static @Nullable Long snapshotId(Request request, String name) {
+        String text = request.parameters().get(name);
+        Long id = text == null ? null : Longs.tryParse(text);
+        if (text != null && id == null) {
+            throw Refusal.badRequest(name + " must be a snapshot id");
+        }
+        return id;
+    }
+
+    private static String sizesField(TableState table) {
+        return Stream.of(ListKind.values())
+                .map(kind -> "\"" + kind.field() + "\":" + table.list(kind).size())
+                .collect(Collectors.joining(
+                        ",", "\"sizes\":{\"schemas\":" + table.definition().schemaCount() + ",", "},"));
+    }
+
+    private static String locationField(TableState table) {
+        String file = table.head().file();
+        return file == null ? "" : "\"metadata-location\":" + MetadataJson.quote(file) + ",";
+    }
+
+    private static String tagOf(TableState table, boolean refsOnly) {
+        return "\"" + table.id() + "-" + table.head().version() + "-"
+                + table.head().stamp() + (refsOnly ? "-refs\"" : "\"");
+    }
+
+    private String tokenOf(TableState table) {
+        return lineageOf(table) + table.head().version();
+    }
+
+    /** The version in a token, or 0 if the token is not from this table's history. */
+    private long versionIn(@Nullable String token, TableState table) {
+        String lineage = lineageOf(table);
+        return token == null || !token.startsWith(lineage)
+                ? 0
+                : requireNonNullElse(Longs.tryParse(token.substring(lineage.length())), 0L);
+    }
+
+    /** A restore from a backup uses version numbers again, so it starts a new history. */
+    private String lineageOf(TableState table) {
+        return table.id() + "-" + ledger.restoredAtMillis() + "-";
+    }
+}

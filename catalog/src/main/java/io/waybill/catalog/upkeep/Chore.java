@@ -1,0 +1,11 @@
+package io.waybill.catalog.upkeep;
+
+/** The kinds of background work. A node repeats each by itself, so that a slow one holds up no other. */
+public enum Chore {
+    /** Expires snapshots, and writes recent metadata files. */
+    UPKEEP,
+    /** Erases dropped tables, and purges their files. */
+    DROPS,
+    /** Deletes the files of the catalog's that no version names any more. */
+    GARBAGE
+}

@@ -1,0 +1,208 @@
+package io.waybill.catalog.upkeep;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Lists;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Standstills;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.Superseded;
+import io.waybill.tables.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The work that no request waits for: recent metadata files, snapshot expiry, garbage, and the end of dropped tables. */
+public final class Janitor {
+    /** Storage holds a plain Iceberg version of each table that is at most about this much behind. */
+    private static final Duration MAX_UNFILED = Duration.ofMinutes(3);
+
+    private static final int TABLES_AT_ONCE = 4;
+    private static final Duration MENDING_PER_SWEEP = Duration.ofSeconds(15);
+    private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
+    private static final int ROWS_PER_COMMAND = 64;
+    /** The owner of this name, which is no table's, removes old deletion marks. */
+    private static final TableIdentifier MARKS = TableIdentifier.of("marks");
+
+    private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
+
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Warehouse warehouse;
+    private final Deleter deleter;
+    private final Expirer expirer;
+    private final HistoryMender mender;
+
+    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.warehouse = warehouse;
+        this.expirer = new Expirer(ledger, pipeline);
+        this.mender = new HistoryMender(ledger, pipeline, warehouse);
+        this.deleter = new Deleter(ledger, pipeline, warehouse);
+    }
+
+    /** Does this node's share of a chore. Two nodes that both take on a piece of work do no harm. */
+    public void sweep(Chore chore, Predicate<TableIdentifier> owns) {
+        Parallel.await(ledger.sync());
+        if (ledger.possibleLagMillis() > 0 || ledger.standstillMillis() > 0) {
+            return; // Garbage and deletion marks would be dated in the past.
+        }
+        // A restored cluster's deletions wait, with the rows that list them.
+        if (chore == Chore.UPKEEP) {
+            tendTables(owns);
+        } else if (ledger.mayDeleteFiles()) {
+            attempt(chore == Chore.DROPS ? () -> eraseDropped(owns) : () -> collectGarbage(owns));
+            if (chore == Chore.GARBAGE) {
+                mendRestored(owns);
+            }
+        }
+    }
+
+    /** Not before the takeover, since until then the operator may be bringing files back. */
+    private void mendRestored(Predicate<TableIdentifier> owns) {
+        long deadline = ledger.now() + MENDING_PER_SWEEP.toMillis();
+        run(
+                mender.unmendedSinceRestore().stream()
+                        .filter(table -> owns.test(table.name()))
+                        .toList(),
+                table -> {
+                    if (ledger.now() < deadline) {
+                        mender.mendAfterRestore(table);
+                    }
+                });
+    }
+
+    private void tendTables(Predicate<TableIdentifier> owns) {
+        List<Runnable> jobs = new ArrayList<>();
+        Map<Long, Changed> tables = new TreeMap<>();
+        Changed.forEach(ledger.rows(), table -> tables.put(table.tableId(), table));
+        expirer.forEachInheritor(table -> tables.put(table.tableId(), table));
+        tables.values().stream().filter(table -> owns.test(table.name())).forEach(table -> jobs.add(() -> tend(table)));
+        long longAgo =
+                ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
+        List<Edit> forgotten = FormerName.all(ledger.rows()).stream()
+                .filter(former -> former.atMillis() < longAgo && owns.test(former.name()))
+                .<Edit>map(former -> new Edit.Delete(former.key()))
+                .toList();
+        Lists.partition(forgotten, ROWS_PER_COMMAND).forEach(edits -> jobs.add(() -> propose(List.of(), edits)));
+        run(jobs, Runnable::run);
+    }
+
+    private void eraseDropped(Predicate<TableIdentifier> owns) {
+        List<Dropped> all = new ArrayList<>();
+        Dropped.forEach(ledger.rows(), all::add);
+        // A backup from before the drop has the table under its name.
+        long horizon = BackupHolds.horizon(ledger);
+        List<Dropped> due = all.stream()
+                .filter(table -> table.isDue(ledger) && (!table.purge() || table.atMillis() < horizon))
+                .toList();
+        // Other nodes' tables too, or one that is about to be purged would keep the files that it shares.
+        run(due.stream().filter(table -> !table.isFinal(ledger.rows())).toList(), deleter::makeFinal);
+        List<Dropped> own =
+                due.stream().filter(table -> owns.test(table.name())).toList();
+        run(own.stream().filter(table -> !table.purge()).toList(), deleter::erase);
+        List<Dropped> purged = own.stream().filter(Dropped::purge).toList();
+        if (!purged.isEmpty() && deleter.prepare()) {
+            run(purged, deleter::erase);
+        }
+    }
+
+    /** One job has all of a directory's files, since two that marked it at once would leave it marked for long. */
+    private void collectGarbage(Predicate<TableIdentifier> owns) {
+        if (owns.test(MARKS)) {
+            deleter.forgetOldMarks();
+            // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
+            var _ = deleter.prepare();
+        }
+        List<Garbage> due = new ArrayList<>();
+        // A file falls due an hour or more after it became unused, which covers a change that was still on its way.
+        Garbage.scanDue(ledger.rows(), BackupHolds.horizon(ledger), file -> {
+            if (owns.test(TableIdentifier.of(directoryOf(file)))) {
+                due.add(file);
+            }
+            return due.size() < MAX_GARBAGE_PER_SWEEP;
+        });
+        if (!due.isEmpty() && deleter.prepare()) {
+            Map<Integer, List<Garbage>> jobs = due.stream()
+                    .collect(groupingBy(file -> Math.floorMod(directoryOf(file).hashCode(), TABLES_AT_ONCE)));
+            run(
+                    List.copyOf(jobs.values()),
+                    files -> Lists.partition(files, ROWS_PER_COMMAND)
+                            .forEach(some -> attempt(() -> deleter.delete(some))));
+        }
+    }
+
+    private static String directoryOf(Garbage file) {
+        return Locations.directoryOf(file.location());
+    }
+
+    private <T> void run(List<T> items, Consumer<T> job) {
+        Lists.partition(items, TABLES_AT_ONCE)
+                .forEach(some -> warehouse.parallel().forEach(some, item -> attempt(() -> job.accept(item))));
+    }
+
+    private static void attempt(Runnable job) {
+        try {
+            job.run();
+        } catch (Refusal | StorageException | Superseded e) {
+            LOG.warn(
+                    "Maintenance failed and will be tried again: {}",
+                    MetadataJson.quote(String.valueOf(e.getMessage())));
+        } catch (UnavailableException e) {
+            throw e;
+        } catch (RuntimeException | StackOverflowError e) {
+            // Jobs run in a fixed order, so one that always fails would otherwise starve those after it.
+            LOG.error("Maintenance failed", e);
+        }
+    }
+
+    private void tend(Changed changed) {
+        long tableId = changed.tableId();
+        Transaction basis = new Transaction(ledger.rows());
+        boolean expiring = expirer.expire(changed, basis);
+        TableState table = pipeline.committed(tableId);
+        if (table != null && table.head().filedAtMillis() < ledger.now() - MAX_UNFILED.toMillis()) {
+            table = pipeline.filed(tableId);
+        }
+        // It is null if another job has erased it meanwhile.
+        if (table != null && table.head().file() != null && !expiring && Changed.of(ledger.rows(), tableId) != null) {
+            basis.require(table.head().isCurrent(tableId));
+            basis.require(changed.isStored()); // A rename makes no version, but asks for another look.
+            propose(basis.conditions(), List.of(new Edit.Delete(Changed.key(tableId))));
+        }
+        try {
+            pipeline.censuses().renew(tableId);
+        } catch (UnavailableException e) {
+            // The cause can be this table's alone, and a commit takes the census if it lapses.
+            LOG.warn("A census was not renewed: {}", MetadataJson.quote(String.valueOf(e.getMessage())));
+        }
+    }
+
+    private void propose(List<Condition> conditions, List<Edit> edits) {
+        Parallel.await(ledger.propose(new Command(null, conditions, edits)));
+    }
+}

@@ -1,0 +1,167 @@
+package io.waybill.tables.cleanup;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.cleanup.ExpiredSnapshots.Found;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.commit.compat.DroppedBranches;
+import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.StreamMark;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableProperties;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expires a table's oldest snapshots by its {@code history.expire.*} settings, and hands the files that the catalog
+ * wrote for them to {@link Garbage}. Data files, and the files that writers wrote, are never deleted.
+ */
+public final class Expiry implements Change {
+    /** How long after a Flink sink's last commit it can still find it by walking parent ids. Its repeats are replays after that. */
+    private static final Duration STREAM_RETENTION = Duration.ofHours(24);
+
+    private static final int MAX_SNAPSHOTS_AT_ONCE = 5_000;
+
+    private final List<StreamMark> marks;
+    private final Function<Definition, @Nullable Retention> retention;
+    private final @Nullable ExpiredSnapshots due;
+    private final boolean hasLapsedTags;
+    private boolean overtaken;
+
+    /**
+     * @param preview a recent version, in which it looks for what is due
+     * @param rows to list the table's streams from; one that starts later commits later than anything that expires
+     */
+    public Expiry(Draft preview, Rows rows, Function<Definition, @Nullable Retention> retention) {
+        this.retention = retention;
+        this.marks = StreamMark.all(rows, preview.tableId());
+        Retention wanted = retention.apply(preview.definition());
+        this.due = wanted == null
+                ? null
+                : new ExpiredSnapshots(preview, wanted, heldBySinks(preview), MAX_SNAPSHOTS_AT_ONCE);
+        this.hasLapsedTags = !DroppedBranches.lapsedTags(preview).isEmpty();
+    }
+
+    /** Notes the catalog's manifests that a new snapshot no longer lists. They go when the snapshots before it have gone. */
+    public static void retire(Draft draft, SnapshotInfo snapshot, List<Manifest> dropped) {
+        Packer out = new Packer();
+        dropped.stream().map(Manifest::path).filter(Manifests::isCatalogs).forEach(out::text);
+        if (out.pack().length > 0) {
+            draft.lineage()
+                    .rows()
+                    .put(
+                            RowKind.RETIRED
+                                    .of(draft.tableId())
+                                    .fixed(snapshot.id())
+                                    .pack(),
+                            out.pack());
+        }
+    }
+
+    /** Whether it would remove anything. */
+    public boolean isDue() {
+        return due != null && (due.count() > 0 || hasLapsedTags);
+    }
+
+    /** Whether it left snapshots for another. */
+    public boolean hasMore() {
+        return overtaken || (due != null && due.count() == MAX_SNAPSHOTS_AT_ONCE);
+    }
+
+    @Override
+    public boolean needsFile() {
+        return false;
+    }
+
+    @Override
+    public void applyTo(Draft draft, Uploads uploads) {
+        List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft.definition()));
+        overtaken = expired == null;
+        if (!overtaken && hasLapsedTags) {
+            DroppedBranches.lapsedTags(draft).forEach(draft::removeRef);
+        }
+        if (expired == null || expired.isEmpty()) {
+            return;
+        }
+        if (draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
+            collectGarbage(draft, expired);
+        }
+        draft.removeSnapshots(expired.stream().map(Found::id).toList());
+    }
+
+    /**
+     * By the head of each branch, the oldest serial that a sink would walk back to. Spark needs no such help, since its
+     * repeated epoch is a replay. No sink holds a history that has outgrown its file, which it could not load anyway.
+     */
+    private Map<Long, Long> heldBySinks(Draft draft) {
+        Lineage table = draft.lineage();
+        Map<Long, Long> held = new HashMap<>();
+        for (StreamMark mark : marks) {
+            // Kafka Connect builds its commits anew, so nothing but that snapshot tells it which files it has added.
+            long since = mark.isKafkas() ? Long.MIN_VALUE : draft.nowMillis() - STREAM_RETENTION.toMillis();
+            if (mark.atMillis() <= since || mark.isSparks()) {
+                continue;
+            }
+            Lineage.Landed last = table.landed(mark.snapshotId());
+            boolean discarded = last == null || !table.isAncestor(last, draft.headOf(mark.branch()));
+            Stream.of(last, discarded ? StreamMarks.beforeRollback(table, mark, since) : null)
+                    .filter(sought -> sought != null && sought.retained())
+                    .forEach(sought -> draft.refs().values().stream()
+                            .filter(ref -> table.isAncestor(sought, ref.snapshotId()))
+                            .forEach(ref -> held.merge(ref.snapshotId(), sought.serial(), Math::min)));
+        }
+        return held.isEmpty() || draft.fitsInFile() ? held : Map.of();
+    }
+
+    private static void collectGarbage(Draft draft, List<Found> expired) {
+        Lineage table = draft.lineage();
+        // A manifest that a snapshot retired is unused only if everything that stays descends from that snapshot.
+        Set<Long> gone = expired.stream().map(Found::id).collect(Collectors.toSet());
+        long oldestKept = draft.list(ListKind.SNAPSHOTS)
+                .streamFrom(0)
+                .filter(entry -> !gone.contains(entry.snapshotId()))
+                .map(entry -> table.landed(entry.snapshotId()))
+                .mapToLong(landed -> landed == null ? 0 : landed.serial())
+                .findFirst()
+                .orElse(0);
+        for (Found snapshot : expired) {
+            Lineage.Landed landed = table.landed(snapshot.id());
+            if (landed == null) {
+                return; // Another node has expired it since this draft's base, so the draft cannot land.
+            }
+            // A registered table's files may also belong to the table that it was copied from.
+            if (Manifests.isCatalogs(snapshot.manifestList())
+                    && landed.source() != Snapshots.sourceOf(snapshot.manifestList())) {
+                Garbage.add(draft, snapshot.manifestList());
+            }
+            byte[] retired = table.rows()
+                    .get(RowKind.RETIRED
+                            .of(draft.tableId())
+                            .fixed(snapshot.id())
+                            .pack());
+            if (retired != null && landed.serial() < oldestKept && draft.isOneRunSince(landed.serial())) {
+                new Unpacker(retired).untilEnd(Unpacker::text).forEach(file -> Garbage.add(draft, file));
+            }
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package io.waybill.tables.commit.append;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Utf8;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.util.ByteBuffers;
+import org.apache.iceberg.util.NaNUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How an append writes its files' lower and upper bounds. The REST spec has typed values, and Iceberg's Java library has
+ * the hex of their bytes, so "100019" can be either. A wrong bound hides rows, and a missing one only costs a read.
+ */
+enum BoundsEncoding {
+    TYPED,
+    HEX,
+    /** Each bound is read in the one way that it can be, and dropped if there are two. */
+    UNSTATED;
+
+    private static final Pattern HEX_BYTES = Pattern.compile("(?:\\p{XDigit}{2})*+");
+    private static final Pattern NUMBER = Pattern.compile("[1-9]\\d*+(?:[eE]\\d++)?");
+
+    static BoundsEncoding parse(@Nullable String name) {
+        return switch (name) {
+            case null -> UNSTATED;
+            case "typed" -> TYPED;
+            case "hex" -> HEX;
+            default -> throw new IllegalArgumentException("bounds-encoding must be typed or hex, and is " + name);
+        };
+    }
+
+    /** A map of bounds as Iceberg's parser takes it. */
+    JsonNode toHex(JsonNode bounds, Schema schema) {
+        JsonNode keys = bounds.path("keys");
+        JsonNode values = bounds.path("values");
+        checkArgument(
+                keys.isArray() && values.isArray() && keys.size() == values.size(),
+                "Bounds need as many keys as values");
+        ObjectNode result = JsonNodeFactory.instance.objectNode();
+        ArrayNode keptKeys = result.putArray("keys");
+        ArrayNode keptValues = result.putArray("values");
+        for (int i = 0; i < keys.size(); i++) {
+            checkArgument(keys.get(i).isInt(), "The key of a bound must be a column's id, and is %s", keys.get(i));
+            Type type = schema.findType(keys.get(i).intValue());
+            String hex = values.get(i).isNull() ? null : toHex(values.get(i), type);
+            if (hex != null) {
+                keptKeys.add(keys.get(i));
+                keptValues.add(hex);
+            }
+        }
+        return result;
+    }
+
+    /** Null if the bound is dropped. */
+    private @Nullable String toHex(JsonNode value, @Nullable Type type) {
+        if (this == HEX) {
+            String hex = value.textValue();
+            checkArgument(hex != null && HEX_BYTES.matcher(hex).matches(), "The bound %s is not hex", value);
+            // Readers fail on bytes that are no value of the column's type.
+            return type == null || fits(hex, type) ? hex : null;
+        }
+        if (type == null || !hasOrder(type)) {
+            return null;
+        }
+        if (this == UNSTATED && value.isTextual() && mayBeHex(value.textValue(), type)) {
+            return hasOtherReading(value.textValue(), type) ? null : value.textValue();
+        }
+        Object typed = TypedValues.parse(type, value);
+        return NaNUtil.isNaN(typed)
+                ? null
+                : HexFormat.of().formatHex(ByteBuffers.toByteArray(Conversions.toByteBuffer(type, typed)));
+    }
+
+    private static boolean hasOrder(Type type) {
+        return switch (type.typeId()) {
+            case GEOMETRY, GEOGRAPHY, UNKNOWN -> false;
+            default -> type.isPrimitiveType();
+        };
+    }
+
+    private static boolean mayBeHex(String text, Type type) {
+        return HEX_BYTES.matcher(text).matches() && (type.typeId() == Type.TypeID.STRING || fits(text, type));
+    }
+
+    /** A long or a double may have been an int or a float when the file was written. */
+    private static boolean fits(String hex, Type type) {
+        int bytes = hex.length() / 2;
+        return switch (type.typeId()) {
+            case BOOLEAN -> hex.equals("00") || hex.equals("01");
+            case INTEGER, FLOAT, DATE -> bytes == 4;
+            case LONG, DOUBLE -> bytes == 4 || bytes == 8;
+            case TIME, TIMESTAMP, TIMESTAMP_NANO -> bytes == 8;
+            case UUID -> bytes == 16;
+            case DECIMAL -> bytes >= 1 && bytes <= 16;
+            case STRING -> Utf8.isWellFormed(HexFormat.of().parseHex(hex));
+            default -> true;
+        };
+    }
+
+    /** Some writers quote numbers, and write dates and times as digits. */
+    private static boolean hasOtherReading(String hex, Type type) {
+        return switch (type.typeId()) {
+            case BINARY, FIXED, UUID, BOOLEAN -> false;
+            case STRING -> !hex.isEmpty();
+            case DECIMAL -> hex.matches("\\d++(?:[eE]\\d++)?");
+            default -> NUMBER.matcher(hex).matches();
+        };
+    }
+}

@@ -1,0 +1,52 @@
+package io.waybill.tables.commit.delta;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** A snapshot has at most one deletion vector for a data file. With two, Iceberg's library cannot plan a scan. */
+public final class DeletionVectors {
+    private DeletionVectors() {}
+
+    /**
+     * @param written the entries of the snapshot's new manifests, among them those that it adds
+     * @param carried its other manifests, which are read only if it adds a vector
+     */
+    public static void requireOneForEachFile(
+            List<FileEntry> added, List<FileEntry> written, Supplier<List<Manifest>> carried, Manifests manifests) {
+        List<String> gained = targets(added);
+        if (gained.isEmpty()) {
+            return;
+        }
+        Multiset<String> vectors = HashMultiset.create(targets(written));
+        List<Manifest> deletes = carried.get().stream()
+                .filter(manifest -> !manifest.isData() && manifest.hasLiveFiles())
+                .toList();
+        manifests
+                .warehouse()
+                .parallel()
+                .map(deletes, it -> targets(manifests.entries(it)))
+                .forEach(vectors::addAll);
+        for (String file : gained) {
+            if (vectors.count(file) > 1) {
+                throw Refusal.badRequest(
+                        "The commit gives " + file
+                                + " a second deletion vector. A new vector must replace the old one, and hold its positions too");
+            }
+        }
+    }
+
+    private static List<String> targets(List<FileEntry> files) {
+        return files.stream()
+                .filter(FileEntry::isLive)
+                .map(FileEntry::vectorTarget)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+}

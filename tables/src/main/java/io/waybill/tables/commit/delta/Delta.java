@@ -1,0 +1,307 @@
+package io.waybill.tables.commit.delta;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.delta.SentFiles.Contents;
+import io.waybill.tables.files.FileCheck;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.KnownDirectories;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotSummary;
+
+/**
+ * What a writer's snapshot changes against its parent, read from the files themselves.
+ *
+ * @param list the snapshot's manifests
+ * @param created those that the parent lacks, with their entries
+ * @param dropped the parent's manifests that it lacks
+ * @param exact whether its entries declare every file that it adds and removes
+ * @param removed without the delete files that must stay
+ * @param staleList whether the catalog must make its list: it says something untrue, or names a manifest that will not last
+ * @param staleFiles whether its new manifests give a file of the parent another sequence number or other row ids
+ * @param check that the added files exist
+ */
+public record Delta(
+        SnapshotInfo snapshot,
+        List<Manifest> parentList,
+        List<Manifest> list,
+        List<Contents> created,
+        List<Manifest> dropped,
+        List<FileEntry> added,
+        List<FileEntry> removed,
+        boolean exact,
+        boolean staleList,
+        boolean staleFiles,
+        NeededDeletes needed,
+        FileCheck check) {
+
+    /** Reads a snapshot's new manifests, and refuses it if it loses a file unannounced. */
+    static Delta inspect(
+            SnapshotInfo snapshot,
+            List<Manifest> sentList,
+            List<Manifest> parentList,
+            SentFiles sent,
+            Manifests manifests) {
+        Warehouse warehouse = manifests.warehouse();
+        List<Manifest> dropped = without(parentList, sentList);
+        List<Manifest> carried = without(parentList, dropped);
+        List<Contents> created = sent.read(without(sentList, parentList));
+        ListClaims claims = new ListClaims(snapshot, sentList, parentList, created);
+        List<Manifest> list = claims.list();
+        List<FileEntry> entries = created.stream()
+                .flatMap(manifest -> manifest.entries().stream())
+                .toList();
+        List<FileEntry> added = filter(entries, entry -> entry.wasAddedBy(snapshot.id()));
+        List<FileEntry> removed = filter(entries, entry -> entry.wasDeletedBy(snapshot.id()));
+
+        boolean exact =
+                created.stream().allMatch(manifest -> manifest.manifest().snapshotId() == snapshot.id())
+                        && liveFiles(list) == liveFiles(parentList) + added.size() - removed.size();
+        boolean staleFiles = false;
+        if (!exact || added.size() < entries.size() || dropped.stream().anyMatch(Manifest::hasLiveFiles)) {
+            // Counts cannot show that rewritten manifests hold the right files, so compare file by file.
+            List<FileEntry> before = warehouse.parallel().map(dropped, manifests::entries).stream()
+                    .flatMap(List::stream)
+                    .filter(FileEntry::isLive)
+                    .toList();
+            List<FileEntry> after = filter(entries, FileEntry::isLive);
+            List<FileEntry> gained = except(after, identities(before));
+            List<FileEntry> lost = except(before, identities(after));
+            List<FileEntry> undeclared = except(lost, identities(removed));
+            exact &= undeclared.isEmpty() && except(gained, identities(added)).isEmpty();
+            // A snapshot that is not exact cannot be written again, and so keeps the ids that its files inherit.
+            staleFiles = renumbers(snapshot, before, after)
+                    || restatesRowIds(snapshot, before, exact ? after : filter(after, FileEntry::hasRowId));
+            if (!exact) {
+                requireAnnounced(snapshot, list, lost, undeclared);
+                requireNoneRevived(snapshot, gained);
+                requireNoneAddedAnew(snapshot, before, except(added, identities(removed)), lost, parentList);
+                added = gained;
+                removed = lost;
+            }
+            LiveOnce.require(snapshot.id(), before, entries, carried, manifests);
+        }
+        requireConsistent(snapshot, list, added, removed);
+        requireNoneBorrowed(snapshot, created);
+        DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
+        NeededDeletes needed = NeededDeletes.among(removed, added, parentList, manifests);
+        // A snapshot that is not exact cannot be written again, and so keeps its sizes.
+        Map<String, Long> sizes = new HashMap<>();
+        filter(exact ? added : List.of(), file -> file.statedSize() != null)
+                .forEach(file -> sizes.put(file.path(), file.statedSize()));
+        FileCheck check =
+                warehouse.checkDataFiles(added.stream().map(FileEntry::path).toList(), sizes);
+        return new Delta(
+                snapshot,
+                parentList,
+                list,
+                created,
+                dropped,
+                added,
+                except(removed, identities(needed.files())),
+                exact,
+                !claims.hold() || !needed.files().isEmpty() || created.stream().anyMatch(Contents::isTransient),
+                staleFiles,
+                needed,
+                check);
+    }
+
+    /** A parent's file that is called added, and not removed first, takes a new number, which its deletes do not reach. */
+    private static void requireNoneAddedAnew(
+            SnapshotInfo snapshot,
+            List<FileEntry> before,
+            List<FileEntry> added,
+            List<FileEntry> lost,
+            List<Manifest> parentList) {
+        Map<String, FileEntry> parents = HashMap.newHashMap(before.size());
+        before.forEach(file -> parents.put(file.identity(), file));
+        boolean hasDeletes = parentList.stream().anyMatch(it -> !it.isData() && it.hasLiveFiles());
+        List<FileEntry> anew = filter(added, file -> {
+            FileEntry old = parents.get(file.identity());
+            return old != null
+                    && ((hasDeletes && old.effectiveSequenceNumber() != file.effectiveSequenceNumber())
+                            || (old.effectiveFirstRowId() >= 0
+                                    && old.effectiveFirstRowId() != file.effectiveFirstRowId()));
+        });
+        // An overwrite may replace a file by itself, and say so in its summary alone.
+        if (!anew.isEmpty()
+                && (snapshot.is(DataOperations.REPLACE) || lost.size() + anew.size() > announcedRemovals(snapshot))) {
+            throw Refusal.alreadyCommitted(
+                    "Snapshot %d marks %s as added, which its parent has: it must be marked as existing"
+                            .formatted(snapshot.id(), anew.getFirst().path()),
+                    null);
+        }
+    }
+
+    /** A manifest that a client keeps from a lost attempt spells out the ids which its files had in that attempt, or none. */
+    public static boolean restatesRowIds(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
+        SetMultimap<String, Long> ids = HashMultimap.create();
+        before.stream()
+                .filter(file -> file.effectiveFirstRowId() >= 0)
+                .forEach(file -> ids.put(file.identity(), file.effectiveFirstRowId()));
+        return after.stream()
+                .anyMatch(file -> !file.wasAddedBy(snapshot.id())
+                        && ids.containsKey(file.identity())
+                        && !ids.containsEntry(file.identity(), file.effectiveFirstRowId()));
+    }
+
+    public static boolean renumbers(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
+        SetMultimap<String, Long> numbers = HashMultimap.create(before.size(), 1);
+        before.forEach(file -> numbers.put(file.identity(), file.effectiveSequenceNumber()));
+        return after.stream()
+                .anyMatch(file -> !file.wasAddedBy(snapshot.id())
+                        && numbers.containsKey(file.identity())
+                        && !numbers.containsEntry(file.identity(), file.effectiveSequenceNumber()));
+    }
+
+    /** Whether it writes rows, or a file's deleted positions, that its writer has read from its parent. */
+    boolean rewritesRows() {
+        return added.stream().anyMatch(FileEntry::isVector)
+                || (added.stream().anyMatch(FileEntry::isData)
+                        && removed.stream().anyMatch(FileEntry::isData));
+    }
+
+    /** Nobody can read a manifest whose partition spec has been removed. */
+    void requireSpecsIn(Definition table) {
+        for (Manifest manifest : Lists.transform(created, Contents::manifest)) {
+            if (table.metadata().spec(manifest.partitionSpecId()) == null) {
+                throw Refusal.conflict("The table has no partition spec %d, which %s uses"
+                        .formatted(manifest.partitionSpecId(), manifest.path()));
+            }
+        }
+    }
+
+    /** A file from outside must be the parent's, whatever its entry claims: expiry deletes what a DELETED one names. */
+    void requireFilesIn(Territory territory, KnownDirectories known, Manifests manifests) {
+        List<FileEntry> outside = created.stream()
+                .flatMap(it -> it.entries().stream())
+                .filter(file -> !territory.contains(file.path()))
+                .toList();
+        if (!outside.isEmpty()) {
+            List<FileEntry> before = dropped.stream()
+                    .flatMap(it -> manifests.entries(it).stream())
+                    .filter(file -> known.contain(file.path()))
+                    .toList();
+            Set<String> named = identities(before);
+            Set<String> live = identities(filter(before, FileEntry::isLive));
+            filter(outside, file -> !(file.isLive() ? live : named).contains(file.identity()))
+                    .forEach(file -> territory.require(file.path()));
+        }
+    }
+
+    public static Set<String> identities(List<FileEntry> files) {
+        return files.stream().map(FileEntry::identity).collect(Collectors.toSet());
+    }
+
+    /** The manifests of one list that another does not name. */
+    public static List<Manifest> without(List<Manifest> list, List<Manifest> others) {
+        Set<String> paths = paths(others);
+        return list.stream()
+                .filter(manifest -> !paths.contains(manifest.path()))
+                .toList();
+    }
+
+    public static Set<String> paths(List<Manifest> list) {
+        Set<String> paths = HashSet.newHashSet(list.size());
+        list.forEach(manifest -> paths.add(manifest.path()));
+        return paths;
+    }
+
+    /** A list that was built on an older parent than the snapshot names drops other writers' files without a word. */
+    private static void requireAnnounced(
+            SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> removed, List<FileEntry> undeclared) {
+        boolean truncates = snapshot.is(DataOperations.DELETE) && liveFiles(list) == 0 && !keepsCounts(snapshot);
+        if (!undeclared.isEmpty() && !truncates && removed.size() > announcedRemovals(snapshot)) {
+            throw loses(snapshot, undeclared.getFirst());
+        }
+    }
+
+    public static long announcedRemovals(SnapshotInfo snapshot) {
+        return requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L)
+                + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
+    }
+
+    /** Such a list also brings back the files that other writers have deleted since. */
+    private static void requireNoneRevived(SnapshotInfo snapshot, List<FileEntry> added) {
+        long announced = requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L)
+                + requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_DELETE_FILES_PROP), 0L);
+        List<FileEntry> others = filter(added, file -> !file.wasAddedBy(snapshot.id()));
+        if (!others.isEmpty() && (keepsCounts(snapshot) || snapshot.parentId() != null) && added.size() > announced) {
+            throw Refusal.conflict(
+                    "Snapshot %d would bring back %s, which its parent lacks: its manifest list is out of date"
+                            .formatted(snapshot.id(), others.getFirst().path()));
+        }
+    }
+
+    private static boolean keepsCounts(SnapshotInfo snapshot) {
+        return snapshot.summary().keySet().stream().anyMatch(key -> key.endsWith("-files"));
+    }
+
+    private static void requireConsistent(
+            SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> added, List<FileEntry> removed) {
+        if (snapshot.is(DataOperations.APPEND)) {
+            removed.stream().filter(FileEntry::isData).findFirst().ifPresent(file -> {
+                throw loses(snapshot, file);
+            });
+        }
+        if (added.isEmpty() && requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L) > 0) {
+            throw Refusal.badRequest(
+                    "Snapshot " + snapshot.id() + " claims to add data files, but its manifests add none");
+        }
+        requireEachListedOnce(snapshot, list);
+    }
+
+    public static void requireEachListedOnce(SnapshotInfo snapshot, List<Manifest> list) {
+        if (paths(list).size() < list.size()) {
+            throw Refusal.alreadyCommitted("Snapshot " + snapshot.id() + " lists a manifest twice", null);
+        }
+    }
+
+    /** The catalog deletes its own files with the snapshots that it wrote them for, so only a parent may hand them on. */
+    public static void requireNoneBorrowed(SnapshotInfo snapshot, List<Contents> created) {
+        Stream.concat(
+                        Stream.of(snapshot.manifestList()),
+                        created.stream().map(it -> it.manifest().path()))
+                .filter(Manifests::isCatalogs)
+                .findFirst()
+                .ifPresent(file -> {
+                    throw Refusal.conflict("Snapshot %d names %s, which the catalog wrote for another snapshot"
+                            .formatted(snapshot.id(), file));
+                });
+    }
+
+    private static Refusal loses(SnapshotInfo snapshot, FileEntry file) {
+        return Refusal.conflict("Snapshot %d would lose %s, which its parent has: its manifest list is out of date"
+                .formatted(snapshot.id(), file.path()));
+    }
+
+    public static long liveFiles(List<Manifest> list) {
+        return list.stream().mapToLong(Manifest::liveFiles).sum();
+    }
+
+    public static List<FileEntry> except(List<FileEntry> files, Set<String> identities) {
+        return filter(files, file -> !identities.contains(file.identity()));
+    }
+
+    public static List<FileEntry> filter(List<FileEntry> files, Predicate<FileEntry> test) {
+        return files.stream().filter(test).toList();
+    }
+}

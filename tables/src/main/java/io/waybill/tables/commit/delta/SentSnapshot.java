@@ -1,0 +1,429 @@
+package io.waybill.tables.commit.delta;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Addition;
+import io.waybill.tables.commit.Once;
+import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.commit.compat.Survivor;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.fileguard.RewrittenPartitions;
+import io.waybill.tables.commit.rebase.ManifestRebaser;
+import io.waybill.tables.commit.rebase.RebaseRules;
+import io.waybill.tables.commit.rebase.Summaries;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Listed;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.Parents;
+import io.waybill.tables.manifest.WrittenSchema;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.KnownDirectories;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot that a writer built and sent in a standard commit. */
+public final class SentSnapshot {
+    private final SnapshotInfo sent;
+    private final @Nullable SentSnapshot previous;
+    private final Set<Long> expiring;
+    private final Snapshots snapshots;
+    private final Manifests manifests;
+    private final SentFiles files;
+    private final Once<AvroFile> listFile;
+    private final Once<List<Manifest>> list;
+    private final Once<Boolean> lacksList;
+    private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
+    private @Nullable Once<Delta> delta;
+    private @Nullable Object comparedWith;
+
+    /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
+    private boolean missesDeletes;
+
+    /** Whether it was inspected as a {@link Survivor}. */
+    private boolean survives;
+
+    public SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
+        this(sent, null, Set.of(), false, snapshots);
+    }
+
+    /**
+     * @param previous its parent, if that comes before it in the request
+     * @param expiring the snapshots that the request removes
+     * @param isTransient whether its writer may delete its list and manifests though it lands, so that they must be copied
+     */
+    public SentSnapshot(
+            SnapshotInfo sent,
+            @Nullable SentSnapshot previous,
+            Set<Long> expiring,
+            boolean isTransient,
+            Snapshots snapshots) {
+        this.sent = sent;
+        this.previous = previous;
+        this.expiring = isTransient ? Set.of() : expiring;
+        this.snapshots = snapshots;
+        this.manifests = snapshots.manifests();
+        this.files = new SentFiles(manifests, isTransient);
+        this.listFile = new Once<>(
+                () -> AvroFile.open(sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
+        this.list = new Once<>(() -> ManifestListReader.read(listFile.get()));
+        this.lacksList = new Once<>(() -> isMissing(sent.manifestList()));
+    }
+
+    public SnapshotInfo sent() {
+        return sent;
+    }
+
+    public Addition additionTo(@Nullable String branch) {
+        return new Addition(branch, sent.id(), sent.parentId(), source(), sent.summary(), declared);
+    }
+
+    /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
+    public void prepare(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        if (!isGone()) {
+            Long parentId = parentInRequest == null && !outlivesParent() ? sent.parentId() : null;
+            manifests.parents().fetchDuring(table, parentId, list::get);
+            inspect(table, parentInRequest).check().forecast();
+        }
+    }
+
+    /** Whether the request removes it, and its writer has deleted its list already. A {@link Survivor} answers for it. */
+    private boolean isGone() {
+        return sent.keyId() == null && expiring.contains(sent.id()) && lacksList.get();
+    }
+
+    private boolean isMissing(String file) {
+        return Refusal.orNone(() -> List.of(manifests.warehouse().exists(file))).contains(false);
+    }
+
+    private boolean outlivesParent() {
+        return sent.parentId() != null && expiring.contains(sent.parentId());
+    }
+
+    /** The unbroken line of its ancestors that are gone, oldest first, and then itself. */
+    private List<SentSnapshot> steps() {
+        List<SentSnapshot> steps = new ArrayList<>(List.of(this));
+        for (SentSnapshot step = previous; step != null && step.isGone(); step = step.previous) {
+            steps.add(step);
+        }
+        return steps.reversed();
+    }
+
+    /** Once for each parent: an attempt that lost may have built on a rival of the one that landed. */
+    private Delta inspect(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        List<SentSnapshot> steps = steps();
+        SentSnapshot baseInRequest = steps.size() == 1 ? parentInRequest : steps.getFirst().previous;
+        Long baseId = steps.getFirst().sent.parentId();
+        Object parent = baseInRequest != null ? baseInRequest.delta : Parents.receiptOf(table, baseId);
+        if (delta == null || !Objects.equals(parent, comparedWith)) {
+            Survivor.Base base = base(table, parentInRequest);
+            comparedWith = parent;
+            missesDeletes = baseInRequest != null && baseInRequest.hidesDeletes();
+            delta = new Once<>(() -> compare(steps, base));
+        }
+        if (missesDeletes && delta.get().rewritesRows()) {
+            throw Refusal.badRequest(
+                    "Snapshot %d rewrites rows after a step that dropped a delete file which still applies. Commit each by itself"
+                            .formatted(sent.id()));
+        }
+        return delta.get();
+    }
+
+    private boolean hidesDeletes() {
+        return missesDeletes || !requireNonNull(delta).get().needed().files().isEmpty();
+    }
+
+    private Delta compare(List<SentSnapshot> steps, Survivor.Base base) {
+        survives = false;
+        List<Manifest> parentList = base.list();
+        if (steps.size() == 1 && parentList != null) {
+            try {
+                return Delta.inspect(sent, list.get(), parentList, files, manifests);
+            } catch (Refusal refusal) {
+                if (!outlivesParent()
+                        || !manifests
+                                .warehouse()
+                                .parallel()
+                                .map(Delta.without(parentList, list.get()), it -> isMissing(it.path()))
+                                .contains(true)) {
+                    throw refusal;
+                }
+            }
+        }
+        survives = true;
+        return new Survivor(steps.stream().map(SentSnapshot::sent).toList(), manifests)
+                .inspect(list.get(), base, files);
+    }
+
+    /** Its parent, or that of the first of its {@link #steps}. */
+    private Survivor.Base base(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        SentSnapshot first = steps().getFirst();
+        SentSnapshot inRequest = first.equals(this) ? parentInRequest : first.previous;
+        if (inRequest != null) {
+            return new Survivor.Base(inRequest.listFor(sent), null);
+        }
+        try {
+            return new Survivor.Base(Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId())), null);
+        } catch (Refusal refusal) {
+            SnapshotInfo base = first.outlivesParent() ? table.snapshot(first.sent.parentId()) : null;
+            if (base == null || base.keyId() != null || !isMissing(base.manifestList())) {
+                throw refusal;
+            }
+            return new Survivor.Base(null, base);
+        }
+    }
+
+    private List<Manifest> listFor(SnapshotInfo child) {
+        if (delta == null) {
+            throw Refusal.badRequest("Snapshot " + child.id() + " comes before its parent");
+        }
+        return delta.get().list();
+    }
+
+    /** The files that it says it adds and removes, with those of its {@link #steps}. That needs no parent. */
+    private Addition.Files declaredFiles() {
+        List<Manifest> listed = Refusal.orNone(list);
+        Set<Long> authors = listed.isEmpty()
+                ? Set.of()
+                : steps().stream().map(it -> it.sent.id()).collect(toSet());
+        List<FileEntry> entries = files.readableEntries(listed.stream()
+                .filter(manifest -> authors.contains(manifest.snapshotId()))
+                .toList());
+        return new Addition.Files(
+                entries.stream()
+                        .filter(entry -> isNew(entry, authors))
+                        .map(FileEntry::identity)
+                        .toList(),
+                Delta.identities(
+                        entries.stream().filter(entry -> !entry.isLive()).toList()));
+    }
+
+    /** Those of the files that the request's snapshots add whose manifests it has read. */
+    public Stream<String> knownFiles(Set<Long> request) {
+        return files.entriesRead().filter(entry -> isNew(entry, request)).map(FileEntry::identity);
+    }
+
+    /** Whether it adds a file, or hands it on from another of these snapshots. */
+    private boolean isNew(FileEntry entry, Set<Long> authors) {
+        return entry.snapshotId() == sent.id()
+                ? entry.wasAddedBy(sent.id())
+                : entry.isLive() && authors.contains(entry.snapshotId());
+    }
+
+    /** Whether another commit has taken its sequence number or row ids. */
+    public boolean hasStaleNumbers(Draft draft, int formatVersion) {
+        return (formatVersion >= 2 && sent.sequenceNumber() <= draft.lastSequenceNumber())
+                || (formatVersion >= 3 && requireNonNullElse(sent.firstRowId(), -1L) < draft.nextRowId());
+    }
+
+    /** Whether it says something untrue of its manifests or its parent's files, which a list made here puts right. */
+    public boolean hasStaleEntries(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        if (sent.keyId() != null || isGone()) {
+            return false;
+        }
+        Delta read = inspect(table, parentInRequest);
+        return files.areTransient()
+                || (read.staleList() && !survives)
+                || read.staleFiles()
+                || !read.check().corrections().isEmpty();
+    }
+
+    /** Whether a manifest that it brings in is listed under this partition spec. One that cannot be read may be. */
+    public boolean usesSpec(int specId) {
+        return sent.keyId() != null
+                || isGone()
+                || list.get().stream().anyMatch(it -> it.snapshotId() == sent.id() && it.partitionSpecId() == specId);
+    }
+
+    /** Whether a file that it adds claims this sort order. */
+    public boolean usesSortOrder(int orderId) {
+        return sent.keyId() == null
+                && files
+                        .readableEntries(list.get().stream()
+                                .filter(it -> it.snapshotId() == sent.id())
+                                .toList())
+                        .stream()
+                        .anyMatch(file -> file.wasAddedBy(sent.id()) && file.sortOrderId() == orderId);
+    }
+
+    /** Adds it with its own numbers and manifests. */
+    public void addUnchanged(Draft draft, int formatVersion, @Nullable SentSnapshot parentInRequest, Uploads uploads) {
+        Integer schemaId = sent.schemaId();
+        Definition table = draft.definition();
+        if (schemaId != null && schemaId != table.metadata().currentSchemaId() && table.schema(schemaId) == null) {
+            throw Refusal.conflict("The table has no schema %d, which snapshot %d uses".formatted(schemaId, sent.id()));
+        }
+        if (sent.keyId() != null || isGone()) {
+            // Neither manifest list can be looked into.
+            var _ = draft.lineage().parent(sent.parentId());
+            if (sent.keyId() != null) {
+                var _ = manifests.warehouse().read(sent.manifestList());
+            }
+            snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source(), Map.of()));
+        } else {
+            Delta read = inspect(draft.lineage(), parentInRequest);
+            read.check().guard(uploads, Map.of());
+            requireReadable(read, table);
+            WrittenSchema.requireList(listFile.get());
+            Map<String, AvroFile> contents =
+                    read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
+            Snapshots.Files changed = files(read, contents);
+            SnapshotInfo listed =
+                    read.staleList() ? snapshots.relist(draft, formatVersion, sent, read.list(), uploads) : sent;
+            snapshots.admit(draft, listed, read.list(), changed);
+            if (survives && !changed.added().isEmpty()) {
+                // Whatever its own operation is, an earlier step may have been a compaction.
+                FileGuard.noteRewritten(
+                        draft,
+                        sent.id(),
+                        new FileGuard.Rewrite(Set.copyOf(changed.added()), changed.removed(), Map.of()));
+            }
+            snapshots.retire(draft, sent, read.dropped());
+        }
+    }
+
+    /** Adds it with fresh numbers under a parent: its own, or one that descends from its own. */
+    public SnapshotInfo addUnder(
+            Draft draft,
+            int formatVersion,
+            @Nullable Long parentId,
+            @Nullable SentSnapshot parentInRequest,
+            boolean rebased,
+            Uploads uploads) {
+        Lineage table = draft.lineage();
+        if (rebased) {
+            RebaseRules.requireSchema(draft.definition(), sent.schemaId());
+        }
+        Delta read = isGone() ? null : inspect(table, parentInRequest);
+        if (read == null || survives) {
+            throw Survivor.cannotBeRemade(sent);
+        }
+        Map<String, Long> sizes = read.check().corrections();
+        read.check().guard(uploads, sizes);
+        requireReadable(read, draft.definition());
+        Listed parent = rebased
+                ? RebaseRules.orConflict(
+                        () -> requireNonNull(manifests.parents().get(table, parentId)))
+                : manifests.parents().get(table, parentId);
+        List<Manifest> onto = Listed.manifestsOf(parent);
+        if (rebased) {
+            RebaseRules.requireFiles(read);
+            RebaseRules.requireNoNewDeletes(
+                    draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);
+        } else if (parentInRequest != null
+                && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
+            RebaseRules.requireNoEarlierNumbers(read);
+        }
+        ManifestRebaser.Result content =
+                ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, uploads);
+        return snapshots.build(
+                draft,
+                formatVersion,
+                parent,
+                Summaries.corrected(read, sizes),
+                content,
+                files(read, content.contents()),
+                uploads);
+    }
+
+    /** Before it is added, which may copy or quote them. Only its parent may hand on a manifest from outside. */
+    public void requireManifestsIn(Territory territory, Lineage table, @Nullable SentSnapshot parentInRequest) {
+        territory.require(sent.manifestList());
+        List<Manifest> outside = sent.keyId() != null || isGone()
+                ? List.of()
+                : list.get().stream()
+                        .filter(it -> !territory.contains(it.path()))
+                        .toList();
+        if (!outside.isEmpty()) {
+            List<Manifest> parentList =
+                    requireNonNullElse(base(table, parentInRequest).list(), List.of());
+            Delta.without(outside, parentList).forEach(it -> territory.require(it.path()));
+        }
+    }
+
+    /** The files that its new manifests name. One that cannot be inspected is refused as it is added. */
+    public void requireFilesIn(Territory territory, Draft draft, @Nullable SentSnapshot parentInRequest) {
+        if (sent.keyId() == null && !isGone()) {
+            Refusal.orNone(() -> List.of(inspect(draft.lineage(), parentInRequest)))
+                    .forEach(read -> read.requireFilesIn(territory, KnownDirectories.before(draft), manifests));
+        }
+    }
+
+    /** Refuses new manifests that a reader would fail on or misread. */
+    private void requireReadable(Delta read, Definition table) {
+        read.requireSpecsIn(table);
+        Warehouse.requireUnambiguous(sent.manifestList());
+        Map<Long, SentSnapshot> authors = steps().stream().collect(toMap(it -> it.sent.id(), it -> it));
+        for (SentFiles.Contents own : read.created()) {
+            Manifest manifest = own.manifest();
+            Warehouse.requireUnambiguous(manifest.path());
+            WrittenSchema.requireManifest(own.file(), table.metadata().spec(manifest.partitionSpecId()));
+            if (table.formatVersion() >= 2 && !manifest.hasCounts()) {
+                throw Refusal.badRequest("The manifest list gives no file and row counts for " + manifest.path());
+            }
+            for (FileEntry entry : own.entries()) {
+                if (entry.isLive() && !entry.isWellFormed()) {
+                    throw Refusal.badRequest(
+                            "The entry for %s in %s has a status, content or file format that readers reject there"
+                                    .formatted(entry.path(), manifest.path()));
+                }
+                if (isNew(entry, authors.keySet())) {
+                    requireNonNull(authors.get(entry.snapshotId())).requireAddable(entry, table.formatVersion());
+                }
+            }
+        }
+    }
+
+    private void requireAddable(FileEntry file, int formatVersion) {
+        // A request may write in one version and then upgrade.
+        boolean forbidden = formatVersion == 1
+                || (file.isVector()
+                        ? formatVersion == 2
+                        : !file.deletesByEquality() && formatVersion >= 3 && sent.firstRowId() != null);
+        if (!file.isData() && forbidden) {
+            throw Refusal.badRequest("Format version %d takes no new delete file of the kind of %s"
+                    .formatted(formatVersion, file.path()));
+        }
+        if (formatVersion >= 2 && requireNonNullElse(file.dataSequenceNumber(), 0L) > sent.sequenceNumber()) {
+            throw Refusal.badRequest("%s states a later sequence number than its snapshot's".formatted(file.path()));
+        }
+    }
+
+    /** The sequence number of the newest snapshot that the writer saw. */
+    private long baseSequence(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        Lineage.Landed base = sent.parentId() == null || parentInRequest != null
+                ? null
+                : table.landed(requireNonNull(sent.parentId()));
+        return base == null ? 0 : base.receipt().sequenceNumber();
+    }
+
+    private Snapshots.Files files(Delta read, Map<String, AvroFile> contents) {
+        return new Snapshots.Files(
+                read.added().stream().map(FileEntry::identity).toList(),
+                Delta.identities(read.removed()),
+                source(),
+                contents,
+                RewrittenPartitions.of(read.added(), read.removed()));
+    }
+
+    private long source() {
+        return Snapshots.sourceOf(sent.manifestList());
+    }
+}

@@ -1,0 +1,2 @@
+/** What a writer's snapshot really changes, read from its manifests, and the checks on that. */
+package io.waybill.tables.commit.delta;

@@ -1,0 +1,238 @@
+package io.waybill.tables.commit.fileguard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.commit.definition.UpdateLimits;
+import io.waybill.tables.state.Ancestry.Place;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.Superseded;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files that were live in one snapshot, as hashes in notes. Whatever a later snapshot adds or removes has a note of
+ * {@link FileGuard}'s, so for as long as those last, the two show every live file of the snapshot's new descendants.
+ * It is only a cache of manifests: if one is lost, {@link CensusTaker} makes another.
+ *
+ * @param id names its notes
+ * @param stamp tells the snapshot from a rival with its id
+ * @param lastSerial of the table's newest snapshot when it was taken. The notes of those may lapse sooner
+ * @param childless whether the snapshot had no child then
+ * @param whole false if a list or manifest was missing or damaged, and may yet be put back
+ * @param parts for each part of the files, over how many notes it is spread
+ */
+public record Census(
+        long id,
+        long snapshotId,
+        long stamp,
+        long lastSerial,
+        boolean childless,
+        long takenMillis,
+        boolean whole,
+        List<Integer> parts) {
+
+    /** Well within the life of a note, since clocks are read before notes are. */
+    private static final Duration LIFETIME = Ledger.KEY_LIFETIME.minusHours(1);
+
+    private static final Duration LIFETIME_IF_PARTIAL = Duration.ofMinutes(10);
+
+    /** Besides those of one commit to several branches, which {@link UpdateLimits} bounds. */
+    private static final int MAX_PER_TABLE = 256;
+
+    private static final Census NONE = new Census(0, Receipt.NO_SNAPSHOT, 0, 0, false, 0, true, List.of());
+
+    /** No census covers this snapshot. None is taken while a table is locked, so the attempt starts again. */
+    public static final class Missing extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final long tableId;
+        private final long snapshotId;
+        private final boolean whole;
+
+        Missing(long tableId, long snapshotId, boolean whole) {
+            super(null, null, false, false);
+            this.whole = whole;
+            this.tableId = tableId;
+            this.snapshotId = snapshotId;
+        }
+
+        public long tableId() {
+            return tableId;
+        }
+
+        public long snapshotId() {
+            return snapshotId;
+        }
+
+        /** Whether a partial one will not do. */
+        public boolean whole() {
+            return whole;
+        }
+    }
+
+    /**
+     * One that covers a head. That of a head which the table lacks is empty.
+     *
+     * @throws Missing naming the head's nearest ancestor that the draft has not added itself
+     */
+    public static Census of(Lineage table, @Nullable Long headId, long nowMillis) {
+        if (headId == null || !table.retains(headId)) {
+            return NONE;
+        }
+        Census census = find(table, headId, nowMillis);
+        if (census == null) {
+            throw missing(table, headId, false);
+        }
+        return census;
+    }
+
+    /**
+     * The same, but not a partial one: a manifest that is put back may have any file. An encrypted head can have no
+     * other, and takes no file that the catalog sees.
+     */
+    static Census wholeOf(Lineage table, @Nullable Long headId, long nowMillis) {
+        Census census = of(table, headId, nowMillis);
+        if (headId == null
+                || census.whole
+                || requireNonNull(table.snapshot(headId)).keyId() != null) {
+            return census;
+        }
+        Census older = find(table, headId, nowMillis, true);
+        if (older == null) {
+            throw missing(table, headId, true);
+        }
+        return older;
+    }
+
+    private static Missing missing(Lineage table, long headId, boolean whole) {
+        Lineage before = new Lineage(table.tableId(), table.rows().before());
+        long id = headId;
+        while (!before.retains(id)) {
+            id = requireNonNull(requireNonNull(table.snapshot(id)).parentId());
+        }
+        return new Missing(table.tableId(), id, whole);
+    }
+
+    public static @Nullable Census find(Lineage table, long headId, long nowMillis) {
+        return find(table, headId, nowMillis, false);
+    }
+
+    /** @param whole whether a partial one will not do */
+    public static @Nullable Census find(Lineage table, long headId, long nowMillis, boolean whole) {
+        return current(table, nowMillis)
+                .filter(census -> (census.whole || !whole) && census.covers(table, headId))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** How many more the table can have before one makes way. */
+    static long room(Lineage table, long nowMillis) {
+        return Math.max(0, MAX_PER_TABLE - current(table, nowMillis).count());
+    }
+
+    /** For the parentless snapshot that the draft has just added, all of whose files have notes. */
+    static void start(Draft draft, long snapshotId) {
+        long stamp = draft.receipt().stamp();
+        Edit.Note note = new Census(0, snapshotId, stamp, draft.lastSerial(), true, draft.nowMillis(), true, List.of())
+                .listing(draft.lineage(), 0, draft.nowMillis());
+        draft.lineage().rows().putNote(note.key(), note.value());
+    }
+
+    /** Whether a head's history has notes from this serial on, which then count for more than the census. */
+    boolean yieldsTo(Lineage table, long serial) {
+        return serial >= table.ancestry().placeOf(snapshotId).serial();
+    }
+
+    boolean has(Lineage table, FileId file) {
+        for (int part = 0; part < parts.size(); part++) {
+            byte[] hashes = table.rows().note(key(table.tableId(), id, part, noteOf(file.high(), parts.get(part))));
+            if (hashes == null) {
+                // The ledger's time has leapt since the attempt read it.
+                throw new Superseded();
+            }
+            for (Unpacker in = new Unpacker(hashes); in.hasMore(); ) {
+                if (in.fixed() == file.high()) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /**
+     * The table's list of censuses, with this one first. It gets shorter only as they lapse.
+     *
+     * @param others how many more the same commit needs
+     */
+    Edit.Note listing(Lineage table, int others, long nowMillis) {
+        Packer out = new Packer();
+        List<Census> earlier = current(table, nowMillis).toList();
+        Stream.concat(Stream.of(this), earlier.stream())
+                .limit(Math.max(MAX_PER_TABLE + others, earlier.size()))
+                .forEach(census -> census.write(out));
+        return new Edit.Note(RowKind.CENSUS.of(table.tableId()).pack(), out.pack());
+    }
+
+    static int noteOf(long hash, int notes) {
+        return Math.floorMod(hash, notes);
+    }
+
+    static byte[] key(long tableId, long id, int part, int note) {
+        return RowKind.CENSUS.of(tableId).fixed(id).number(part).number(note).pack();
+    }
+
+    /** Whether the head is its snapshot, or descends from that through none but later ones. */
+    private boolean covers(Lineage table, long headId) {
+        Lineage.Landed counted = table.landed(snapshotId);
+        if (counted == null || counted.receipt().stamp() != stamp) {
+            return false;
+        }
+        // What was missing may have gone with the snapshot's expiry, and its files live on in other manifests.
+        if (!whole && !counted.retained()) {
+            return false;
+        }
+        // A first child goes on with its parent's line, and any other starts a new one.
+        Place reached = table.ancestry().backTo(headId, lastSerial);
+        return reached != null
+                && reached.line() == counted.line()
+                && (childless ? reached.serial() >= counted.serial() : reached.serial() == counted.serial());
+    }
+
+    private static Stream<Census> current(Lineage table, long nowMillis) {
+        byte[] note = table.rows().note(RowKind.CENSUS.of(table.tableId()).pack());
+        return new Unpacker(note == null ? new byte[0] : note)
+                .untilEnd(Census::read).stream()
+                        .filter(it ->
+                                nowMillis - it.takenMillis < (it.whole ? LIFETIME : LIFETIME_IF_PARTIAL).toMillis());
+    }
+
+    private static Census read(Unpacker in) {
+        return new Census(
+                in.fixed(),
+                in.fixed(),
+                in.number(),
+                in.number(),
+                in.flag(),
+                in.number(),
+                in.flag(),
+                IntStream.range(0, (int) in.number())
+                        .mapToObj(_ -> (int) in.number())
+                        .toList());
+    }
+
+    private void write(Packer out) {
+        out.fixed(id).fixed(snapshotId).number(stamp).number(lastSerial).flag(childless);
+        out.number(takenMillis).flag(whole).number(parts.size());
+        parts.forEach(out::number);
+    }
+}

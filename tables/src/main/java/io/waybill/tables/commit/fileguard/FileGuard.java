@@ -1,0 +1,374 @@
+package io.waybill.tables.commit.fileguard;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.state.Ancestry.Answer;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a restarted engine, which has lost its key, from adding the same files again. Each file gets a day-long note
+ * of the snapshots that added and removed it; the newest of them on the branch says whether its rows are still there,
+ * unless the branch's {@link Census} is newer, which has files of any age.
+ * If they were rewritten, they are there for as long as those of any file that they went into.
+ */
+public final class FileGuard {
+    private static final int MAX_EVENTS = 256;
+    private static final int MAX_FILES_NAMED = 3;
+    private static final Event SEEN = new Event(0, Receipt.NO_SNAPSHOT, Fate.SEEN);
+    private static final Event COUNTED = new Event(0, Receipt.NO_SNAPSHOT, Fate.ADDED);
+
+    /** Stored by ordinal. */
+    private enum Fate {
+        ADDED,
+        REWRITTEN,
+        DELETED,
+        /** The table names the file in another way. */
+        SEEN
+    }
+
+    /** @param partition of a rewrite whose rows stayed there */
+    private record Event(
+            long serial,
+            long snapshotId,
+            Fate fate,
+            @Nullable Integer partition) {
+        private static final int HAS_PARTITION = 64;
+
+        Event(long serial, long snapshotId, Fate fate) {
+            this(serial, snapshotId, fate, null);
+        }
+
+        static Event read(Unpacker in) {
+            long serial = in.number();
+            long snapshotId = in.fixed();
+            int tag = in.tag();
+            return new Event(
+                    serial,
+                    snapshotId,
+                    Fate.values()[tag % HAS_PARTITION],
+                    tag < HAS_PARTITION ? null : (int) in.fixed());
+        }
+
+        void write(Packer out) {
+            out.number(serial).fixed(snapshotId);
+            if (partition == null) {
+                out.tag(fate.ordinal());
+            } else {
+                out.tag(fate.ordinal() + HAS_PARTITION).fixed(partition);
+            }
+        }
+    }
+
+    /** @param partitions see {@link RewrittenPartitions} */
+    public record Rewrite(Set<String> added, Set<String> removed, Map<String, Integer> partitions) {}
+
+    private FileGuard() {}
+
+    /** Checks and notes the files of the snapshot that the draft has just added. */
+    public static void admit(
+            Draft draft,
+            SnapshotInfo snapshot,
+            List<String> added,
+            Set<String> removed,
+            Map<String, Integer> partitions) {
+        Lineage table = draft.lineage();
+        Map<String, List<Event>> history = historyOf(table, added);
+        if (history.size() < added.size()) {
+            Set<String> seen = new HashSet<>();
+            String twice =
+                    added.stream().filter(file -> !seen.add(file)).findFirst().orElseThrow();
+            throw Refusal.alreadyCommitted("The commit adds " + twice + " twice", null);
+        }
+        Map<String, Event> repeated = repeated(table, snapshot.parentId(), history, removed, draft.nowMillis());
+        if (!repeated.isEmpty() && draft.isRebased() && StreamMarks.areIn(snapshot.summary())) {
+            throw Refusal.lostRace("Cannot rebase: a newer snapshot has the same files");
+        }
+        if (!repeated.isEmpty()) {
+            throw refusal(table, draft.base().version(), repeated, history.size());
+        }
+        note(draft, snapshot, history, removed, partitions);
+        if (snapshot.parentId() == null) {
+            Census.start(draft, snapshot.id());
+        }
+    }
+
+    /** Only notes them. */
+    public static void note(Draft draft, SnapshotInfo snapshot, List<String> added, Set<String> removed) {
+        note(draft, snapshot, historyOf(draft.lineage(), added), removed, Map.of());
+    }
+
+    /** Notes again, for a day, what a compaction did that a branch has gained. */
+    public static void noteRewritten(Draft draft, long snapshotId, Rewrite rewrite) {
+        Lineage.Landed landed = draft.lineage().landed(snapshotId);
+        if (landed != null) {
+            noteRemoved(
+                    draft,
+                    new Event(landed.serial(), snapshotId, Fate.REWRITTEN),
+                    historyOf(draft.lineage(), Sets.difference(rewrite.removed, rewrite.added)),
+                    rewrite.added,
+                    rewrite.partitions);
+        }
+    }
+
+    /** Enough for {@link #requireUnseen}, as for a statistics file, which has no rows. */
+    public static void noteSeen(Draft draft, Collection<String> files) {
+        historyOf(draft.lineage(), files).forEach((file, events) -> write(draft, FileId.of(file), SEEN, events));
+    }
+
+    /** Refuses files whose rows the snapshot with this id would still have without the removed ones. */
+    public static void requireNew(
+            Lineage table, @Nullable Long headId, List<String> files, Set<String> removed, long nowMillis) {
+        Map<String, Event> repeated = repeated(table, headId, historyOf(table, files), removed, nowMillis);
+        if (!repeated.isEmpty()) {
+            throw refusal(table, Long.MAX_VALUE, repeated, files.size());
+        }
+    }
+
+    /** Refuses files that a branch was lately given, whatever has become of them since. */
+    public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
+        for (String file : files) {
+            for (Event event : read(table, FileId.of(file))) {
+                if (event.fate == Fate.ADDED
+                        && Objects.equals(
+                                branch, Origin.of(table, event.snapshotId).branch())) {
+                    throw Refusal.alreadyCommitted(
+                            "Snapshot %d has added %s before, so this may be a resend. To add it again, send an Idempotency-Key"
+                                    .formatted(event.snapshotId, file),
+                            null);
+                }
+            }
+        }
+    }
+
+    /** Refuses files that any snapshot has lately had, since another branch or an older version may need them. */
+    public static void requireUnseen(Lineage table, List<String> files) {
+        for (String file : files) {
+            if (!read(table, FileId.of(file)).isEmpty()) {
+                throw Refusal.alreadyCommitted("The commit cannot land, and a snapshot of the table has " + file, null);
+            }
+        }
+    }
+
+    private static void note(
+            Draft draft,
+            SnapshotInfo snapshot,
+            Map<String, List<Event>> added,
+            Set<String> removed,
+            Map<String, Integer> partitions) {
+        Event adding = new Event(draft.lastSerial(), snapshot.id(), Fate.ADDED);
+        added.forEach((file, earlier) -> write(draft, FileId.of(file), adding, earlier));
+        Fate fate = !added.isEmpty() && carriesRowsOver(snapshot) ? Fate.REWRITTEN : Fate.DELETED;
+        Map<String, List<Event>> gone = historyOf(draft.lineage(), Sets.difference(removed, added.keySet()));
+        noteRemoved(draft, new Event(draft.lastSerial(), snapshot.id(), fate), gone, added.keySet(), partitions);
+    }
+
+    private static void noteRemoved(
+            Draft draft,
+            Event event,
+            Map<String, List<Event>> removed,
+            Set<String> added,
+            Map<String, Integer> partitions) {
+        Lineage table = draft.lineage();
+        Fate fate = event.fate;
+        ListMultimap<Integer, String> byPartition = ArrayListMultimap.create();
+        added.stream().filter(partitions::containsKey).forEach(file -> byPartition.put(partitions.get(file), file));
+        Set<Event> rewrites = new HashSet<>();
+        removed.forEach((file, earlier) -> {
+            Integer partition = partitions.get(file);
+            boolean stayed = fate == Fate.REWRITTEN && byPartition.containsKey(partition);
+            Event removing = new Event(event.serial, event.snapshotId, fate, stayed ? partition : null);
+            write(draft, FileId.of(file), removing, earlier);
+            if (fate == Fate.REWRITTEN && rewrites.add(removing)) {
+                Packer outputs = new Packer();
+                (stayed ? byPartition.get(partition) : added)
+                        .forEach(output -> FileId.of(output).write(outputs));
+                table.rows().putNote(outputsKey(table, removing), outputs.pack());
+            }
+        });
+    }
+
+    /** The files whose rows would be on the branch twice, each with its newest event there. */
+    private static Map<String, Event> repeated(
+            Lineage table,
+            @Nullable Long headId,
+            Map<String, List<Event>> history,
+            Set<String> removed,
+            long nowMillis) {
+        if (history.isEmpty()) {
+            return Map.of();
+        }
+        Branch branch = new Branch(table, headId, Census.wholeOf(table, headId, nowMillis));
+        Map<String, Event> repeated = new LinkedHashMap<>();
+        Map<Event, Boolean> rewrites = new HashMap<>();
+        Supplier<Set<FileId>> gone =
+                Suppliers.memoize(() -> removed.stream().map(FileId::of).collect(Collectors.toSet()));
+        history.forEach((file, events) -> {
+            Event last = branch.fateOf(FileId.of(file), events);
+            if (last != null
+                    && switch (last.fate) {
+                        case ADDED -> !removed.contains(file);
+                        case REWRITTEN -> rewrites.computeIfAbsent(last, _ -> branch.keeps(last, gone.get()));
+                        case DELETED, SEEN -> false;
+                    }) {
+                repeated.put(file, last);
+            }
+        });
+        return repeated;
+    }
+
+    private record Branch(Lineage table, @Nullable Long headId, Census census) {
+        /** What last happened to a file here, if that is known. It is live if and only if that was its addition. */
+        @Nullable
+        Event fateOf(FileId file, List<Event> events) {
+            Event last = newest(table, headId, events);
+            if (last != null && census.yieldsTo(table, last.serial)) {
+                return last;
+            }
+            boolean added = last != null && last.fate == Fate.ADDED;
+            boolean live = census.has(table, file) || (added && !census.whole());
+            return live == added ? last : live ? COUNTED : null;
+        }
+
+        /** Whether any file that a rewrite made, or that later ones made of those, stays here. */
+        boolean keeps(Event rewrite, Set<FileId> removed) {
+            Set<Event> seen = new HashSet<>(Set.of(rewrite));
+            Deque<Event> rewrites = new ArrayDeque<>(seen);
+            while (!rewrites.isEmpty()) {
+                byte[] outputs = table.rows().note(outputsKey(table, rewrites.pop()));
+                if (outputs == null) {
+                    return true;
+                }
+                for (FileId file : new Unpacker(outputs).untilEnd(FileId::read)) {
+                    Event last = fateOf(file, read(table, file));
+                    if (last != null && last.fate == Fate.ADDED && !removed.contains(file)) {
+                        return true;
+                    }
+                    if (last != null && last.fate == Fate.REWRITTEN && seen.add(last)) {
+                        rewrites.add(last);
+                    }
+                }
+            }
+            return false;
+        }
+    }
+
+    private static @Nullable Event newest(Lineage table, @Nullable Long headId, List<Event> events) {
+        for (Event event : events) {
+            Answer answer = has(table, headId, event);
+            // No manifest shows whether a rewritten file's rows are behind a hole.
+            if (answer == Answer.YES || (answer == Answer.UNKNOWN && event.fate == Fate.REWRITTEN)) {
+                return event;
+            }
+        }
+        return null;
+    }
+
+    private static Answer has(Lineage table, @Nullable Long headId, Event event) {
+        Lineage.Landed landed = table.landed(event.snapshotId);
+        return landed != null && landed.serial() == event.serial
+                ? table.ancestry().contains(headId, landed.place())
+                : Answer.NO;
+    }
+
+    private static Map<String, List<Event>> historyOf(Lineage table, Collection<String> files) {
+        Map<String, List<Event>> history = new LinkedHashMap<>();
+        files.forEach(file -> history.put(file, read(table, FileId.of(file))));
+        return history;
+    }
+
+    /** A compaction does. An overwrite that adds files may be a copy-on-write update, so it counts too. */
+    private static boolean carriesRowsOver(SnapshotInfo snapshot) {
+        return !snapshot.is(DataOperations.DELETE)
+                && !Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
+    }
+
+    /** @param version the last that a receipt may name: a later one is the draft's own */
+    private static Refusal refusal(Lineage table, long version, Map<String, Event> repeated, int files) {
+        String names = repeated.keySet().stream().limit(MAX_FILES_NAMED).collect(Collectors.joining(", "));
+        Event first = repeated.values().iterator().next();
+        Lineage.Landed landed = table.landed(first.snapshotId);
+        // An overwrite may have carried a file's rows over, or discarded them.
+        boolean certain = repeated.values().stream().allMatch(event -> event.fate == Fate.ADDED);
+        // A receipt is offered only for a whole repeat: after a partial one, some of the files have not landed.
+        boolean whole = landed != null
+                && landed.receipt().version() <= version
+                && repeated.size() == files
+                && first.fate == Fate.ADDED
+                && repeated.values().stream().allMatch(first::equals);
+        return Refusal.alreadyCommitted(
+                "The table %s the rows of %d of these %d files, so none was added: %s%s"
+                        .formatted(
+                                certain ? "already has" : "may already have",
+                                repeated.size(),
+                                files,
+                                names,
+                                repeated.size() > MAX_FILES_NAMED ? ", ..." : ""),
+                whole ? requireNonNull(landed).receipt() : null);
+    }
+
+    /** Newest first. */
+    private static List<Event> read(Lineage table, FileId file) {
+        byte[] note = table.rows().note(key(table, file));
+        return note == null ? List.of() : new Unpacker(note).untilEnd(Event::read);
+    }
+
+    /** Past the newest few, an event stays only if it is a branch's last. */
+    private static void write(Draft draft, FileId file, Event event, List<Event> earlier) {
+        Lineage table = draft.lineage();
+        List<Event> events = Stream.concat(Stream.of(event), earlier.stream())
+                .distinct()
+                .sorted(Comparator.comparingLong(Event::serial).reversed())
+                .toList();
+        Set<Event> kept = new HashSet<>(events.subList(0, Math.min(events.size(), MAX_EVENTS)));
+        kept.add(SEEN);
+        if (events.size() > MAX_EVENTS) {
+            draft.refs().values().stream()
+                    .filter(SnapshotRef::isBranch)
+                    .map(branch -> newest(table, branch.snapshotId(), events))
+                    .forEach(kept::add);
+        }
+        Packer out = new Packer();
+        events.stream().filter(kept::contains).forEach(it -> it.write(out));
+        table.rows().putNote(key(table, file), out.pack());
+    }
+
+    private static byte[] key(Lineage table, FileId file) {
+        return file.write(RowKind.FILE.of(table.tableId())).pack();
+    }
+
+    private static byte[] outputsKey(Lineage table, Event rewrite) {
+        Packer key = RowKind.REWRITE.of(table.tableId()).fixed(rewrite.snapshotId);
+        return (rewrite.partition == null ? key : key.fixed(rewrite.partition)).pack();
+    }
+}

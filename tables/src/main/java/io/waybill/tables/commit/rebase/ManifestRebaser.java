@@ -1,0 +1,353 @@
+package io.waybill.tables.commit.rebase;
+
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.append.WritersTypes;
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.delta.SentFiles.Contents;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.FileStream;
+import io.waybill.tables.manifest.LiveFile;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.SplitBuilder;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.KnownDirectories;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.PartitionSpec;
+
+/** Carries what a snapshot changed over to another parent. Whether that is right is for {@link RebaseRules} to say. */
+public final class ManifestRebaser {
+    private final Delta delta;
+    private final Map<String, Long> sizes;
+    private final boolean rebased;
+    private final Definition table;
+    private final Draft draft;
+    private final Manifests manifests;
+    private final Uploads uploads;
+    private final long snapshotId;
+    private final long sentSequence;
+    private final long sequence;
+
+    private final List<Manifest> created = new ArrayList<>();
+    private final Map<String, Manifest> kept = new LinkedHashMap<>();
+    private final Map<String, AvroFile> contents = new HashMap<>();
+
+    /**
+     * The new snapshot's own manifests, and those of its new parent that it keeps.
+     *
+     * @param contents by path, those of its own that are at hand
+     * @param mayMerge not if it stays on its own parent, since its child may replace manifests in a way that cannot be moved
+     */
+    public record Result(
+            List<Manifest> created, List<Manifest> kept, Map<String, AvroFile> contents, boolean mayMerge) {
+        public Result(List<Manifest> created, List<Manifest> kept, Map<String, AvroFile> contents) {
+            this(created, kept, contents, true);
+        }
+    }
+
+    private ManifestRebaser(
+            Delta delta,
+            Map<String, Long> sizes,
+            boolean rebased,
+            Draft draft,
+            int formatVersion,
+            Manifests manifests,
+            Uploads uploads) {
+        this.delta = delta;
+        this.sizes = sizes;
+        this.rebased = rebased;
+        this.table = draft.definition();
+        this.draft = draft;
+        this.sequence = formatVersion == 1 ? 0 : draft.lastSequenceNumber() + 1;
+        this.manifests = manifests;
+        this.uploads = uploads;
+        this.snapshotId = delta.snapshot().id();
+        this.sentSequence = delta.snapshot().sequenceNumber();
+    }
+
+    /** @param sizes the true ones of the files whose stated ones are wrong */
+    public static Result move(
+            Delta delta,
+            Map<String, Long> sizes,
+            List<Manifest> onto,
+            boolean rebased,
+            Draft draft,
+            int formatVersion,
+            Manifests manifests,
+            Uploads uploads) {
+        ManifestRebaser rebaser = new ManifestRebaser(delta, sizes, rebased, draft, formatVersion, manifests, uploads);
+        onto.forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
+        delta.needed().corrected().stream()
+                .filter(manifest -> manifest.isSameAs(rebaser.kept.get(manifest.path())))
+                .forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
+        for (ManifestContent content : List.of(ManifestContent.DELETES, ManifestContent.DATA)) {
+            if (!rebaser.graft(content)) {
+                rebaser.rewrite(content);
+            }
+        }
+        return new Result(rebaser.created, List.copyOf(rebaser.kept.values()), rebaser.contents, rebased);
+    }
+
+    /** Swaps the writer's manifests in whole, which works if the ones that they replace are untouched. */
+    private boolean graft(ManifestContent content) {
+        List<Manifest> replaced = delta.dropped().stream()
+                .filter(manifest -> manifest.content() == content && manifest.hasLiveFiles())
+                .toList();
+        List<Contents> own = delta.created().stream()
+                .filter(it -> it.manifest().content() == content)
+                .toList();
+        if (!replaced.stream().allMatch(manifest -> manifest.isSameAs(kept.get(manifest.path())))
+                || own.stream().anyMatch(this::needsRewriting)
+                // Its entries of deleted files cannot be copied, but can be made anew from the parent's.
+                || (delta.exact()
+                        && !changesNoFile()
+                        && own.stream()
+                                .anyMatch(it -> lacksRanges(it) && it.manifest().hasDeletedFiles()))
+                || (content == ManifestContent.DELETES
+                        && !delta.needed().files().isEmpty())) {
+            return false;
+        }
+        boolean renumber = delta.staleFiles() && !replaced.isEmpty();
+        if (renumber && !(delta.exact() && changesNoFile())) {
+            return false;
+        }
+        replaced.forEach(manifest -> kept.remove(manifest.path()));
+        if (renumber) {
+            renumber(own, replaced);
+        } else {
+            own.forEach(this::adopt);
+        }
+        return true;
+    }
+
+    private boolean changesNoFile() {
+        return delta.added().isEmpty()
+                && delta.removed().isEmpty()
+                && delta.needed().files().isEmpty();
+    }
+
+    /** Copies manifests that only regroup the parent's files, with the numbers that the parent gives those files. */
+    private void renumber(List<Contents> own, List<Manifest> replaced) {
+        Map<String, FileEntry> parents = new HashMap<>();
+        manifests.warehouse().parallel().map(replaced, manifests::entries).stream()
+                .flatMap(List::stream)
+                .filter(FileEntry::isLive)
+                .forEach(file -> {
+                    if (parents.put(file.identity(), file) != null) {
+                        throw cannotMove(delta);
+                    }
+                });
+        for (Contents it : own) {
+            Manifest source = it.manifest();
+            created.addAll(copy(
+                    source,
+                    builder -> LiveFile.open(source, it.file(), table.formatVersion(), specOf(source))
+                            .forEach(live -> builder.of(live)
+                                    .keep(live.numberedAs(requireNonNull(
+                                            parents.get(live.entry().identity())))))));
+        }
+    }
+
+    /**
+     * Takes one of the writer's manifests whole. Clients cache list entries by path, and would write the old numbers
+     * back, so a manifest that gets new ones is copied.
+     */
+    private void adopt(Contents own) {
+        Manifest manifest = own.manifest();
+        if (manifest.snapshotId() != snapshotId) {
+            kept.put(manifest.path(), manifest);
+            return;
+        }
+        if (lacksRanges(own) && !manifest.hasDeletedFiles() && split(own)) {
+            return;
+        }
+        if (manifest.sequenceNumber() != sequence
+                || own.isTransient()
+                || (table.formatVersion() >= 3 && manifest.isData())) {
+            manifest = manifest.at(manifests.newLocation(table, "m")).withFirstRowId(null);
+            uploads.putShared(manifest.path(), own.file()::stored);
+        }
+        created.add(manifest.unnumbered(own.entries()));
+        contents.put(manifest.path(), own.file());
+    }
+
+    /** Takes only the files that the writer added and removed, and writes manifests for them where needed. */
+    private void rewrite(ManifestContent content) {
+        // One that only regroups files is worth another try, unless no rival is at fault: its parent was put right
+        // here.
+        boolean lostRace = rebased || sequence != sentSequence;
+        if (!delta.exact() || (lostRace && changesNoFile() && !delta.snapshot().is(DataOperations.APPEND))) {
+            throw cannotMove(delta);
+        }
+        for (Contents own : delta.created()) {
+            long added = own.entries().stream()
+                    .filter(entry -> entry.wasAddedBy(snapshotId))
+                    .count();
+            if (own.manifest().content() == content && added > 0) {
+                if (added == own.entries().size() && !needsRewriting(own)) {
+                    adopt(own);
+                } else {
+                    created.addAll(onlyAdded(own));
+                }
+            }
+        }
+        removeFiles(content);
+    }
+
+    private List<Manifest> onlyAdded(Contents own) {
+        Manifest source = own.manifest().withFirstRowId(null);
+        return copy(
+                source,
+                builder -> LiveFile.open(source, own.file(), table.formatVersion(), specOf(source))
+                        .forEach(live -> {
+                            if (live.entry().wasAddedBy(snapshotId)) {
+                                add(builder, live);
+                            }
+                        }));
+    }
+
+    private void add(SplitBuilder builder, LiveFile live) {
+        Long stated = live.entry().dataSequenceNumber();
+        builder.of(live).add(live, stated != null && stated < sentSequence ? stated : null);
+    }
+
+    /**
+     * Copies a manifest in parts that have partition ranges. Returns false if it cannot be copied faithfully. Its added
+     * files come first and apart, since Spark's streams count a snapshot's entries and stop at the number that it added.
+     */
+    private boolean split(Contents own) {
+        try {
+            created.addAll(Stream.concat(part(own, true).stream(), part(own, false).stream())
+                    .toList());
+            return true;
+        } catch (Refusal _) {
+            return false;
+        }
+    }
+
+    private List<Manifest> part(Contents own, boolean added) {
+        // The row ids that its entries inherit are given out anew, and those that they spell out stay.
+        Manifest source = own.manifest().withFirstRowId(null);
+        return copy(
+                source,
+                builder -> LiveFile.open(source, own.file(), table.formatVersion(), specOf(source))
+                        .forEach(live -> {
+                            if (added && live.entry().wasAddedBy(snapshotId)) {
+                                add(builder, live.numberedAs(live.entry()));
+                            } else if (!added && !live.entry().wasAddedBy(snapshotId)) {
+                                builder.of(live).keep(live.numberedAs(live.entry()));
+                            }
+                        }));
+    }
+
+    private boolean lacksRanges(Contents own) {
+        return own.manifest().partitions() == null
+                && own.manifest().snapshotId() == snapshotId
+                && SplitBuilder.givesRanges(table.metadata().spec(own.manifest().partitionSpecId()));
+    }
+
+    private List<Manifest> copy(Manifest source, Consumer<SplitBuilder> fill) {
+        PartitionSpec spec = specOf(source);
+        SplitBuilder builder = new SplitBuilder(
+                spec,
+                () -> manifests
+                        .builder(table, spec, source.content(), snapshotId)
+                        .correcting(sizes));
+        return RebaseRules.orConflict(() -> {
+                    fill.accept(builder);
+                    return builder;
+                })
+                .build()
+                .stream()
+                .map(built -> built.upload(uploads))
+                .toList();
+    }
+
+    private void removeFiles(ManifestContent content) {
+        Set<String> wanted = Delta.identities(delta.removed().stream()
+                .filter(file -> file.isData() == (content == ManifestContent.DATA))
+                .toList());
+        if (wanted.isEmpty()) {
+            return;
+        }
+        // The files are in the manifests that the writer replaced, or in what those were copied or rewritten into
+        // since. An earlier step's merge may also have been undone here, and any manifest can then be the one.
+        Set<Long> authors = delta.dropped().stream().map(Manifest::snapshotId).collect(Collectors.toSet());
+        Set<String> replaced = Delta.paths(delta.dropped());
+        Set<String> known = Delta.paths(delta.parentList());
+        List<Manifest> suspects = kept.values().stream()
+                .filter(it -> it.content() == content)
+                .filter(it -> replaced.contains(it.path())
+                        || (!known.contains(it.path())
+                                && (!rebased || it.hasExistingFiles() || authors.contains(it.snapshotId()))))
+                .toList();
+        KnownDirectories own = KnownDirectories.of(draft.lineage());
+        List<FileStream<LiveFile>> held = RebaseRules.orConflict(() -> manifests
+                .warehouse()
+                .parallel()
+                .map(suspects, suspect -> manifests.liveFiles(table, specOf(suspect), suspect, own)));
+        Set<String> missing = new TreeSet<>(wanted);
+        held.forEach(files -> liveIn(files).forEach(missing::remove));
+        if (!missing.isEmpty()) {
+            throw Refusal.conflict("Cannot rebase: " + missing.iterator().next() + " has been removed meanwhile");
+        }
+        for (int i = 0; i < suspects.size(); i++) {
+            if (liveIn(held.get(i)).anyMatch(wanted::contains)) {
+                kept.remove(suspects.get(i).path());
+                created.addAll(without(suspects.get(i), held.get(i), wanted));
+            }
+        }
+    }
+
+    private static Stream<String> liveIn(FileStream<LiveFile> files) {
+        return files.entries().stream().filter(FileEntry::isLive).map(FileEntry::identity);
+    }
+
+    private List<Manifest> without(Manifest source, FileStream<LiveFile> files, Set<String> gone) {
+        return copy(
+                source,
+                builder -> files.forEach(live -> {
+                    if (gone.contains(live.entry().identity())) {
+                        builder.of(live).delete(live);
+                    } else {
+                        builder.of(live).keep(live);
+                    }
+                }));
+    }
+
+    /** A column that has been dropped has no type any more, and its partition values would be written as null. */
+    private PartitionSpec specOf(Manifest manifest) {
+        PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());
+        return spec.fields().stream().allMatch(field -> spec.schema().findType(field.sourceId()) != null)
+                ? spec
+                : new WritersTypes(table, delta.snapshot().schemaId()).spec(spec.specId());
+    }
+
+    private boolean needsRewriting(Contents own) {
+        return own.entries().stream()
+                .anyMatch(entry -> entry.wasAddedBy(snapshotId)
+                        && (sizes.containsKey(entry.path())
+                                || (sequence != sentSequence && entry.isTiedTo(sentSequence))));
+    }
+
+    private static Refusal cannotMove(Delta delta) {
+        return Refusal.lostRace(
+                "Cannot rebase: the manifests of snapshot " + delta.snapshot().id() + " only fit its own parent");
+    }
+}

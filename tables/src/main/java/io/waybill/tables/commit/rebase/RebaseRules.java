@@ -1,0 +1,184 @@
+package io.waybill.tables.commit.rebase;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.types.CheckCompatibility;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
+import org.apache.iceberg.util.ContentFileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** When a commit may land on a newer snapshot than the one it was built on. Any doubt is a conflict. */
+public final class RebaseRules {
+    /** Summary keys which show that the write read the table, or checked it for an earlier copy of itself. */
+    private static final List<String> READ_THE_TABLE = List.of(
+            "spark.merge-into.",
+            "spark.update.",
+            "spark.delete.",
+            "dependsOnTables",
+            SnapshotSummary.STAGED_WAP_ID_PROP,
+            SnapshotSummary.PUBLISHED_WAP_ID_PROP,
+            SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
+
+    private RebaseRules() {}
+
+    public static boolean isMovable(SnapshotInfo snapshot) {
+        return (snapshot.is(DataOperations.APPEND) || snapshot.is(DataOperations.REPLACE))
+                && snapshot.keyId() == null
+                && isBlind(snapshot.summary());
+    }
+
+    public static boolean isBlind(Map<String, String> summary) {
+        return summary.keySet().stream()
+                .noneMatch(key -> READ_THE_TABLE.stream().anyMatch(key::startsWith));
+    }
+
+    /** The base must be an ancestor of the head, with no commit of the same stream in between. */
+    public static void requireLineage(
+            Lineage table, @Nullable Long baseId, @Nullable Long headId, Map<String, String> summary) {
+        Lineage.Landed base = baseId == null ? null : table.landed(baseId);
+        if (baseId != null && (base == null || !table.isAncestor(base, headId))) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: snapshot %d is not a known ancestor of %d".formatted(baseId, headId));
+        }
+        if (StreamMarks.movedSince(table, summary, base == null ? 0 : base.serial())) {
+            throw Refusal.lostRace("Cannot rebase: the same stream has committed since snapshot " + baseId);
+        }
+    }
+
+    /** Reads what a rebase needs. If the catalog cannot, as when it is encrypted, the writer may, and can try again. */
+    public static <T> T orConflict(Supplier<T> read) {
+        try {
+            return read.get();
+        } catch (Refusal e) {
+            throw Refusal.lostRace("Cannot rebase: " + e.reason());
+        }
+    }
+
+    /**
+     * A branch after an append or compaction that may be rebased: only its snapshot changes. PyIceberg sends no
+     * retention, and any writer may send one that is out of date.
+     */
+    public static SnapshotRef advance(String name, SnapshotRef current, SnapshotRef sent, boolean overtaken) {
+        if (current.isTag()) {
+            throw Refusal.conflict("Cannot rebase: " + name + " is a tag");
+        }
+        boolean asksForNoChange = Stream.<Function<SnapshotRef, @Nullable Number>>of(
+                        SnapshotRef::minSnapshotsToKeep, SnapshotRef::maxSnapshotAgeMs, SnapshotRef::maxRefAgeMs)
+                .allMatch(
+                        field -> field.apply(sent) == null || Objects.equals(field.apply(sent), field.apply(current)));
+        if (asksForNoChange) {
+            return SnapshotRef.builderFrom(current, sent.snapshotId()).build();
+        }
+        if (overtaken) {
+            throw Refusal.lostRace("Cannot rebase: the commit would change the retention of branch " + name);
+        }
+        return sent;
+    }
+
+    /** Files that were written with one schema must be valid rows of the current one. */
+    public static void requireSchema(Definition table, @Nullable Integer schemaId) {
+        if (schemaId != null && schemaId != table.metadata().currentSchemaId()) {
+            Schema written = table.schema(schemaId);
+            if (written == null) {
+                throw schemaChanged("schema " + schemaId + " is unknown");
+            }
+            requireSchema(table, written);
+        }
+    }
+
+    public static void requireSchema(Definition table, Schema written) {
+        List<String> errors = CheckCompatibility.writeCompatibilityErrors(
+                withoutDefaulted(table.metadata().schema(), written), written, false);
+        if (!errors.isEmpty()) {
+            throw schemaChanged(errors.getFirst());
+        }
+    }
+
+    public static Refusal schemaChanged(String how) {
+        return Refusal.conflict("Cannot rebase: the schema has changed: " + how);
+    }
+
+    /** Leaves out the columns that are new since the other schema and for which older files read a default. */
+    private static Schema withoutDefaulted(Schema current, Schema written) {
+        Set<Integer> defaulted = TypeUtil.indexById(current.asStruct()).values().stream()
+                .filter(field -> field.initialDefaultLiteral() != null && written.findField(field.fieldId()) == null)
+                .map(NestedField::fieldId)
+                .collect(Collectors.toSet());
+        return defaulted.isEmpty() ? current : TypeUtil.selectNot(current, defaulted);
+    }
+
+    public static void requireFiles(Delta delta) {
+        boolean addsDeletes = !delta.added().stream().allMatch(FileEntry::isData);
+        if (!delta.exact() || addsDeletes || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: snapshot " + delta.snapshot().id() + " is no plain append or compaction");
+        }
+    }
+
+    /**
+     * For a snapshot whose parent, in the same request, got another sequence number. A rewritten file that states the
+     * old one would change places with that parent's files, and so be reached by other deletes.
+     */
+    public static void requireNoEarlierNumbers(Delta delta) {
+        if (delta.added().stream()
+                .anyMatch(file ->
+                        file.effectiveSequenceNumber() < delta.snapshot().sequenceNumber())) {
+            throw Refusal.lostRace("Another commit has taken a sequence number that the files of snapshot "
+                    + delta.snapshot().id() + " state");
+        }
+    }
+
+    /** A compaction's new files hold the rows as of its base, so a later delete in its old files would be undone. */
+    public static void requireNoNewDeletes(
+            Definition table, Delta delta, List<Manifest> onto, long baseSequence, Manifests manifests) {
+        Set<String> replaced = Delta.identities(delta.removed());
+        if (replaced.isEmpty()) {
+            return;
+        }
+        // Equality deletes still reach new files that keep an old sequence number.
+        boolean keepsSequence = delta.added().stream()
+                .allMatch(file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE) <= baseSequence);
+        List<Manifest> newer = Delta.without(onto, delta.parentList()).stream()
+                .filter(manifest -> !manifest.isData())
+                .toList();
+        for (List<DeleteFile> files : orConflict(() ->
+                manifests.warehouse().parallel().map(newer, manifest -> manifests.deleteFiles(table, manifest)))) {
+            for (DeleteFile file : files) {
+                boolean isNew = requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE) > baseSequence;
+                String target = ContentFileUtil.referencedDataFileLocation(file);
+                boolean isEquality = file.content() == FileContent.EQUALITY_DELETES;
+                if (isNew && target != null && replaced.contains(target)) {
+                    throw Refusal.conflict("Cannot rebase: rows of " + target + " have been deleted meanwhile");
+                }
+                if (isNew && (isEquality ? !keepsSequence : target == null)) {
+                    throw Refusal.lostRace(
+                            "Cannot rebase: " + file.location() + " may delete rows of the compacted files");
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,242 @@
+package io.waybill.tables.commit.register;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.TableUuids;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.DeletionMarks;
+import io.waybill.tables.cleanup.UnfinishedDeletions;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Once;
+import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.runs.HalfRuns;
+import io.waybill.tables.commit.runs.RegisteredRuns;
+import io.waybill.tables.commit.runs.Repeats;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.Run;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.iceberg.PartitionStatisticsFile;
+import org.apache.iceberg.PartitionStatisticsFileParser;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.StatisticsFile;
+import org.apache.iceberg.StatisticsFileParser;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a new table from whole Iceberg metadata: a fresh table's, or that of a file that is being registered. */
+public final class Import implements Change {
+    private final TableMetadata metadata;
+    private final Warehouse warehouse;
+    private final DeletionMarks marks;
+    private final List<SnapshotInfo> snapshots;
+    private final boolean repaired;
+    private @Nullable Once<ImportedFiles> files;
+    private @Nullable Once<ImportedHistory> history;
+
+    public Import(TableMetadata metadata, Warehouse warehouse, DeletionMarks marks) {
+        this(metadata, false, warehouse, marks);
+    }
+
+    /** @param repaired whether the metadata differs from its file, so that the table needs a new one */
+    private Import(TableMetadata metadata, boolean repaired, Warehouse warehouse, DeletionMarks marks) {
+        this.metadata = metadata;
+        this.repaired = repaired;
+        this.warehouse = warehouse;
+        this.marks = marks;
+        this.snapshots = parentsFirst(metadata);
+    }
+
+    public static Import ofFile(String location, Warehouse warehouse, DeletionMarks marks) {
+        String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
+        Reservation.takeToParse(json);
+        return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {
+            boolean repaired = node instanceof ObjectNode object && repair(object);
+            return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, marks);
+        }));
+    }
+
+    @Override
+    public void prepare(Draft likelyBase) {
+        var _ = files(likelyBase);
+        var _ = history(likelyBase);
+    }
+
+    @Override
+    public void applyTo(Draft draft, Uploads uploads) {
+        String file = metadata.metadataFileLocation();
+        ImportedFiles read = files(draft);
+        BrokenSnapshots broken = history(draft).broken();
+        boolean differs = repaired || !broken.isEmpty();
+        if (file != null) {
+            // Trino finds a table's newest metadata file by its number, so ours count on from those that it has.
+            long last = Stream.concat(
+                            Stream.of(file), metadata.previousFiles().stream().map(entry -> entry.file()))
+                    .mapToLong(MetadataFiles::numberOf)
+                    .max()
+                    .orElseThrow();
+            draft.startAt(differs ? last + 1 : Math.max(last, 1));
+        }
+        draft.define(metadata, warehouse);
+        addSnapshots(draft, read);
+        if (file != null) {
+            history(draft).enter(draft);
+            read.directories().forEach(draft::restOn);
+            Stream.of(
+                            Stream.of(file),
+                            metadata.previousFiles().stream().map(entry -> entry.file()),
+                            snapshots.stream().map(SnapshotInfo::manifestList),
+                            metadata.statisticsFiles().stream().map(StatisticsFile::path),
+                            metadata.partitionStatisticsFiles().stream().map(PartitionStatisticsFile::path))
+                    .flatMap(named -> named)
+                    .forEach(named -> {
+                        Footprint.addFile(draft.lineage().rows(), draft.tableId(), draft.definition(), named);
+                        draft.restOn(Locations.directoryOf(named));
+                    });
+        }
+        draft.raiseCounters(metadata.lastSequenceNumber(), metadata.nextRowId());
+        metadata.refs().forEach(draft::setRef);
+        metadata.snapshotLog().forEach(entry -> draft.logSnapshot(entry.snapshotId(), entry.timestampMillis()));
+        metadata.previousFiles().forEach(entry -> draft.logMetadataFile(entry.file(), entry.timestampMillis()));
+        for (StatisticsFile stats : metadata.statisticsFiles()) {
+            draft.setStatistics(ListKind.STATISTICS, stats.snapshotId(), StatisticsFileParser.toJson(stats));
+        }
+        for (PartitionStatisticsFile stats : metadata.partitionStatisticsFiles()) {
+            draft.setStatistics(
+                    ListKind.PARTITION_STATISTICS, stats.snapshotId(), PartitionStatisticsFileParser.toJson(stats));
+        }
+        broken.applyTo(draft, uploads);
+        if (file != null && differs) {
+            draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));
+        } else if (file != null) {
+            draft.adoptFile(file, metadata.lastUpdatedMillis());
+        }
+    }
+
+    /** Adds the snapshots, and gives the guards what they show. They do not show whose a writer's name was. */
+    private void addSnapshots(Draft draft, ImportedFiles read) {
+        Lineage table = draft.lineage();
+        Map<Long, String> branches = branches();
+        HalfRuns halves = new HalfRuns(snapshots.stream());
+        List<Lineage> originals = snapshots.isEmpty() ? List.of() : draft.originals();
+        read.samples().forEach(file -> Footprint.addFile(draft, file));
+        for (SnapshotInfo snapshot : snapshots) {
+            long id = snapshot.id();
+            draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()));
+            Footprint.adopt(table.rows(), draft.tableId(), snapshot.manifestList());
+            FileGuard.note(draft, snapshot, read.addedBy(id), read.removedBy(id));
+            List<Run> runs = halves
+                    .completedBy(id, Repeats.runsOf(table, snapshot.summary(), () -> read.ofFlinkCommit(id), ""))
+                    .stream()
+                    .filter(run -> originals.stream().noneMatch(it -> RegisteredRuns.isAHalfIn(it, id, run)))
+                    .toList();
+            long at = Math.clamp(snapshot.timestampMillis(), 0, draft.nowMillis());
+            Repeats.record(table, id, snapshot.summary(), new Origin(branches.get(id), List.of(), runs), at);
+        }
+    }
+
+    private ImportedFiles files(Draft draft) {
+        if (files == null) {
+            List<SnapshotInfo> heads = metadata.refs().values().stream()
+                    .map(SnapshotRef::snapshotId)
+                    .distinct()
+                    .map(id -> SnapshotInfo.of(metadata.snapshot(id)))
+                    .toList();
+            files = new Once<>(() -> {
+                String file = metadata.metadataFileLocation();
+                // It was read before the commit began, and only a later deletion stops the commit.
+                if (file != null && !warehouse.exists(file)) {
+                    throw Refusal.badRequest("File " + file + " does not exist");
+                }
+                UnfinishedDeletions doomed = marks.unfinished();
+                Stream.ofNullable(file).forEach(doomed::refuse);
+                return new ImportedFiles(snapshots, heads, draft.nowMillis(), doomed, warehouse);
+            });
+        }
+        return files.get();
+    }
+
+    private ImportedHistory history(Draft draft) {
+        if (history == null) {
+            history = new Once<>(() -> new ImportedHistory(
+                    snapshots, Territory.of(metadata), draft.nowMillis(), marks.unfinished(), warehouse));
+        }
+        return history.get();
+    }
+
+    /** A branch that has each snapshot: main, if it does. */
+    private Map<Long, String> branches() {
+        Map<Long, String> branches = new HashMap<>();
+        Stream.concat(
+                        Stream.of(SnapshotRef.MAIN_BRANCH),
+                        metadata.refs().keySet().stream().sorted())
+                .forEach(name -> {
+                    SnapshotRef ref = metadata.ref(name);
+                    Snapshot at = ref == null || ref.isTag() ? null : metadata.snapshot(ref.snapshotId());
+                    while (at != null && branches.putIfAbsent(at.snapshotId(), name) == null) {
+                        at = parentOf(at, metadata);
+                    }
+                });
+        return branches;
+    }
+
+    /** Some writers list snapshots in no order, and format version 1 has no sequence numbers to sort them by. */
+    private static List<SnapshotInfo> parentsFirst(TableMetadata metadata) {
+        List<SnapshotInfo> ordered = new ArrayList<>();
+        Set<Long> seen = new HashSet<>();
+        metadata.snapshots().stream()
+                .sorted(Comparator.comparingLong(Snapshot::sequenceNumber))
+                .forEach(snapshot -> {
+                    List<SnapshotInfo> chain = new ArrayList<>();
+                    for (Snapshot at = snapshot; at != null && seen.add(at.snapshotId()); at = parentOf(at, metadata)) {
+                        chain.add(SnapshotInfo.of(at));
+                    }
+                    ordered.addAll(chain.reversed());
+                });
+        return ordered;
+    }
+
+    private static @Nullable Snapshot parentOf(Snapshot snapshot, TableMetadata metadata) {
+        return snapshot.parentId() == null ? null : metadata.snapshot(snapshot.parentId());
+    }
+
+    /** Spells out what the spec lets a file leave unsaid, and returns whether there was anything. */
+    private static boolean repair(ObjectNode json) {
+        boolean lacksUuid = json.path("format-version").asInt() == 1 && !json.hasNonNull("table-uuid");
+        if (lacksUuid) {
+            json.put("table-uuid", TableUuids.forLocation(json.path("location").asText()));
+        }
+        Long current = SnapshotInfo.idOrNull(JsonUtil.getLongOrNull("current-snapshot-id", json));
+        boolean lacksMain =
+                current != null && json.has("refs") && !json.get("refs").hasNonNull(SnapshotRef.MAIN_BRANCH);
+        if (lacksMain) {
+            json.withObjectProperty("refs")
+                    .putObject(SnapshotRef.MAIN_BRANCH)
+                    .put("snapshot-id", current)
+                    .put("type", "branch");
+        }
+        return lacksUuid || lacksMain;
+    }
+}

@@ -1,0 +1,84 @@
+package io.waybill.tables.commit.register;
+
+import io.waybill.tables.cleanup.HistoryWalk;
+import io.waybill.tables.cleanup.Survey;
+import io.waybill.tables.cleanup.UnfinishedDeletions;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Territory;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where all the snapshots of a table that is being registered have their files, and which of them have lost some. */
+final class ImportedHistory {
+    private static final int MAX_DIRECTORIES = 10_000;
+    /** Each takes two requests to storage, so a longer history would outlast a load balancer's patience. */
+    private static final int MAX_SNAPSHOTS = 1000;
+
+    private final Territory territory;
+    private final UnfinishedDeletions doomed;
+    /** A file of the catalog's from each directory that has one, and any other from each outside the territory. */
+    private final Map<String, String> samples = new TreeMap<>();
+
+    private final HistoryWalk walk;
+    private final BrokenSnapshots broken;
+    private volatile @Nullable String doomedFile;
+
+    /** @param snapshots oldest first */
+    ImportedHistory(
+            List<SnapshotInfo> snapshots,
+            Territory territory,
+            long nowMillis,
+            UnfinishedDeletions doomed,
+            Warehouse warehouse) {
+        this.territory = territory;
+        this.doomed = doomed;
+        this.walk = snapshots.size() > MAX_SNAPSHOTS
+                ? HistoryWalk.check(snapshots.stream(), warehouse)
+                : HistoryWalk.readSome(snapshots.stream(), warehouse, this::note);
+        this.broken = new BrokenSnapshots(snapshots.stream(), walk.broken().keySet(), nowMillis);
+        if (doomedFile != null) {
+            doomed.refuse(doomedFile);
+        }
+    }
+
+    BrokenSnapshots broken() {
+        return broken;
+    }
+
+    /** If there was too much, or storage failed, the table may name any file until it has been read in the background. */
+    void enter(Draft draft) {
+        for (String file : samples.values()) {
+            Survey.enter(draft.lineage().rows(), draft.tableId(), draft.definition(), file);
+            draft.restOn(Locations.directoryOf(file));
+        }
+        if (walk.hasSkippedAny() || samples.size() > MAX_DIRECTORIES) {
+            Footprint.addUnknown(draft.lineage().rows(), draft.tableId());
+        }
+        if (walk.metUnreadable()) {
+            Footprint.addUnreadable(draft.lineage().rows(), draft.tableId());
+        }
+    }
+
+    private void note(String file) {
+        if (doomed.contains(file)) {
+            doomedFile = file;
+        }
+        boolean isCatalogs = Manifests.isCatalogs(file);
+        if (isCatalogs || !territory.contains(file)) {
+            keep(isCatalogs + Locations.directoryOf(file), file);
+        }
+    }
+
+    private synchronized void keep(String place, String file) {
+        if (samples.size() <= MAX_DIRECTORIES) {
+            samples.putIfAbsent(place, file);
+        }
+    }
+}

@@ -1,0 +1,498 @@
+package io.waybill.tables.commit.runs;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.collect.Sets;
+import com.google.common.primitives.Longs;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Addition;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.fileguard.Census;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.fileguard.OtherBranches;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.Run;
+import io.waybill.tables.state.Runs;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
+
+/** Recognises one table's change when it comes again without its key, and records what that takes. */
+public final class Repeats {
+    private static final int MAX_CHAINED_PICKS = 16;
+    private static final int MAX_RUNS_IN_A_CHAIN = 1000;
+
+    private final List<Addition> additions;
+    private final List<String> statisticsFiles;
+    private final String principal;
+    private final Moves moves;
+
+    /** Whether the catalog finds the parent, as for an append. Otherwise a snapshot that names none has none. */
+    private final boolean choosesParent;
+
+    /** By snapshot id: its nearest ancestor that is not in the request. */
+    private final Map<Long, @Nullable Long> bases = new HashMap<>();
+
+    private final Map<Long, Addition> additionsById = new HashMap<>();
+
+    /**
+     * Where one of a request's snapshots landed before.
+     *
+     * @param whole whether it landed where the request wants it
+     * @param extras what else was done then
+     * @param idle the updates that it words otherwise only because it has landed
+     */
+    public record Earlier(Receipt receipt, boolean whole, List<Long> extras, Predicate<MetadataUpdate> idle) {}
+
+    /** @param principal the sender's identity, or empty on an open cluster */
+    public Repeats(Change change, String principal) {
+        this.additions = change.additions();
+        this.statisticsFiles = change.statisticsFiles();
+        this.principal = principal;
+        this.choosesParent = change.updates().isEmpty();
+        this.moves = new Moves(change.updates(), additions);
+        for (Addition addition : additions) {
+            additionsById.put(addition.snapshotId(), addition);
+            bases.put(addition.snapshotId(), bases.getOrDefault(addition.parentId(), addition.parentId()));
+        }
+    }
+
+    /**
+     * The receipt of a request that was applied before, or null if none of it was. Clients clean up after a success,
+     * so one of which only part was applied is refused.
+     *
+     * @param snapshots how many it adds, in all its tables
+     * @param coversRest whether these extras of an earlier request are all that this one needs
+     */
+    public static @Nullable Receipt receiptOf(List<Earlier> earlier, int snapshots, Predicate<List<Long>> coversRest) {
+        if (earlier.isEmpty()) {
+            return null;
+        }
+        if (earlier.size() < snapshots
+                || !earlier.stream().allMatch(Earlier::whole)
+                || earlier.stream().map(Earlier::extras).distinct().noneMatch(coversRest)) {
+            throw Refusal.alreadyCommitted(
+                    "Part of the commit has landed before, as snapshot %d, and part has not. Nothing was changed now"
+                            .formatted(earlier.getFirst().receipt.snapshotId()),
+                    null);
+        }
+        return earlier.getFirst().receipt;
+    }
+
+    public int snapshots() {
+        return additions.size();
+    }
+
+    /** Whether its sender says what its run does, so that another change under the same number is no repeat. */
+    public boolean statesSteps() {
+        return additions.stream().anyMatch(addition -> WriterSteps.areIn(addition.summary()));
+    }
+
+    /** Reads the files that will be needed under the table's lock: a Flink commit's, and any that are to be refused. */
+    public void fetch(boolean doomed) {
+        for (Addition addition : additions) {
+            if (doomed || StreamMarks.flinkSink(addition.summary()) != null) {
+                var _ = addition.files().get();
+            }
+        }
+    }
+
+    /** Throws {@link Census.Missing} if an attempt on this version is likely to. */
+    public void requireCensus(Draft table) {
+        for (Addition addition : additions) {
+            Long head = choosesParent || addition.parentId() != null ? headFor(table.lineage(), addition) : null;
+            if (head != null
+                    && Census.find(table.lineage(), head, table.nowMillis()) == null
+                    && !addition.files().get().added().isEmpty()) {
+                var _ = Census.of(table.lineage(), head, table.nowMillis());
+            }
+        }
+    }
+
+    /** Those of the snapshots that have landed before, the last first. Refuses any that neither has nor may. */
+    public List<Earlier> earlier(Lineage table) {
+        return additions.reversed().stream()
+                .map(addition -> earlier(table, addition))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Records the snapshots, which the draft has just added. */
+    public void record(Draft draft, List<Long> extras) {
+        FileGuard.noteSeen(draft, statisticsFiles);
+        Lineage table = draft.lineage();
+        // A run of several snapshots is there only if the last of them is.
+        Map<Map.Entry<Run, String>, Addition> completedBy = new HashMap<>();
+        List<List<Run>> runs = new ArrayList<>();
+        for (Addition addition : additions) {
+            WriterSequence.requireValid(addition.summary());
+            runs.add(Stream.concat(named(addition), picked(table, addition).stream())
+                    .distinct()
+                    .toList());
+            for (Run run : runs.getLast()) {
+                // Only a run's last snapshot carries it, so a cherry-pick of that is never an earlier part of it.
+                Addition before = completedBy.put(on(run, addition), addition);
+                if (before != null
+                        && Stream.of(before, addition)
+                                .anyMatch(it -> picked(table, it).contains(run))) {
+                    throw twice(run);
+                }
+            }
+        }
+        if (runs.stream().anyMatch(own -> !own.isEmpty())) {
+            requireNewToParents(table);
+        }
+        Set<Map.Entry<Run, String>> begun = new HashSet<>();
+        for (int i = 0; i < additions.size(); i++) {
+            Addition addition = additions.get(i);
+            List<Run> completed = new ArrayList<>();
+            for (Run run : runs.get(i)) {
+                if (addition.equals(completedBy.get(on(run, addition)))) {
+                    completed.add(run);
+                } else if (RunParts.counts(run, addition) && begun.add(on(run, addition))) {
+                    completed.add(RunParts.of(run));
+                }
+            }
+            Origin origin = new Origin(addition.branch(), extras, completed);
+            record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());
+        }
+    }
+
+    /** A run was judged by its branch as the request found it, and the request may have started that again elsewhere. */
+    private void requireNewToParents(Lineage table) {
+        Lineage before = new Lineage(table.tableId(), table.rows().before());
+        Map<Long, @Nullable Long> landedOn = new HashMap<>();
+        Map<Long, Map<Run, Boolean>> carried = new HashMap<>();
+        for (Addition addition : additions) {
+            SnapshotInfo added = table.snapshot(addition.snapshotId());
+            Long parent = added == null ? addition.parentId() : added.parentId();
+            Long base = landedOn.getOrDefault(parent, parent);
+            landedOn.put(addition.snapshotId(), base);
+            carried.put(addition.snapshotId(), carry(table, addition, carried.getOrDefault(parent, Map.of())));
+            named(addition).flatMap(Repeats::withAnyones).forEach(run -> RunParts.requireNone(table, run, base));
+            Earlier earlier = choosesParent || base == null || base.equals(headFor(before, addition))
+                    ? null
+                    : rerun(table, addition, base);
+            if (earlier != null) {
+                throw Refusal.alreadyCommitted(
+                        "Snapshot %d repeats the run of its ancestor %d"
+                                .formatted(addition.snapshotId(), earlier.receipt.snapshotId()),
+                        null);
+            }
+        }
+    }
+
+    /**
+     * Adds a snapshot's runs to those of its ancestors in the request, whatever their branches are called.
+     *
+     * @param inherited for each run, whether it came by a cherry-pick, and so is whole
+     */
+    private Map<Run, Boolean> carry(Lineage table, Addition addition, Map<Run, Boolean> inherited) {
+        Map<Run, Boolean> runs = new HashMap<>(inherited);
+        named(addition).forEach(run -> {
+            if (runs.getOrDefault(run, false)) {
+                throw twice(run);
+            }
+            runs.put(run, false);
+        });
+        for (Run run : picked(table, addition)) {
+            if (inherited.containsKey(run)) {
+                throw twice(run);
+            }
+            runs.put(run, true);
+        }
+        if (runs.size() > MAX_RUNS_IN_A_CHAIN) {
+            throw new Refusal(
+                    Problem.TOO_LARGE, "One commit can put at most " + MAX_RUNS_IN_A_CHAIN + " runs on a branch");
+        }
+        return runs.equals(inherited) ? inherited : runs;
+    }
+
+    private static Refusal twice(Run run) {
+        return Refusal.alreadyCommitted(run.describe() + " is in the commit twice", null);
+    }
+
+    /** For a request without a key. An append that names no snapshot and no run has only its files to be known by. */
+    public void requireNoResend(Draft draft) {
+        Lineage before = new Lineage(draft.tableId(), draft.lineage().rows().before());
+        additions.stream()
+                .filter(addition ->
+                        addition.source() == null && named(addition).findAny().isEmpty())
+                .forEach(addition -> FileGuard.requireNeverAdded(
+                        before, addition.branch(), addition.files().get().added()));
+    }
+
+    /** Refuses with a 422 if the table would suffer from the clean-up that follows the other refusal. */
+    public void requireNoLiveFiles(Lineage table, Refusal otherwise, Ledger ledger) {
+        Set<String> removed = new HashSet<>();
+        for (Addition addition : additions) {
+            Lineage.Landed landed = table.landed(addition.snapshotId());
+            if (landed != null) {
+                throw Refusal.alreadyCommitted(
+                        "Snapshot " + addition.snapshotId() + " has already landed", landed.receipt());
+            }
+            if (keepsItsFiles(addition, otherwise)) {
+                continue;
+            }
+            Addition.Files files = addition.files().get();
+            removed.addAll(files.removed());
+            // After a conflict the writer must be free to try again with a file that it moves, or another branch has.
+            Long head = moves.clears(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
+            FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
+            if (otherwise.problem() != Problem.CONFLICT) {
+                requireUnencrypted(table, head, otherwise);
+                FileGuard.requireUnseen(table, files.added());
+                OtherBranches.requireNone(table, ledger.rows(), files.added(), otherwise, ledger.now());
+            } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
+                requireNoneReplaced(table, files.added(), otherwise, ledger.now());
+            }
+        }
+        if (otherwise.problem() != Problem.CONFLICT) {
+            FileGuard.requireUnseen(table, statisticsFiles);
+        }
+    }
+
+    /** Iceberg's library sends a replacement again unchanged, so a 409 would gain it nothing. */
+    private static void requireNoneReplaced(Lineage table, List<String> files, Refusal conflict, long nowMillis) {
+        try {
+            FileGuard.requireNew(table, table.headOf(SnapshotRef.MAIN_BRANCH), files, Set.of(), nowMillis);
+        } catch (Refusal live) {
+            // Not as a repeat: the files have landed, but this replacement has not.
+            throw new Refusal(Problem.UNPROCESSABLE, conflict.reason() + ". " + live.reason());
+        }
+    }
+
+    /** Nothing shows which files an encrypted snapshot has. */
+    private static void requireUnencrypted(Lineage table, @Nullable Long headId, Refusal otherwise) {
+        SnapshotInfo head = table.snapshot(headId);
+        if (head != null && head.keyId() != null) {
+            throw new Refusal(
+                    Problem.UNPROCESSABLE, otherwise.reason() + ". The branch is encrypted, and may have these files");
+        }
+    }
+
+    /** The files that its sender may delete at this refusal, in their canonical spelling. */
+    public Set<String> filesAtRisk(Refusal refusal) {
+        return additions.stream()
+                .filter(addition -> !keepsItsFiles(addition, refusal))
+                .flatMap(addition -> addition.files().get().added().stream())
+                .map(Locations::canonical)
+                .collect(Collectors.toSet());
+    }
+
+    /** Whether a snapshot is one of the request's own, and not another that made the same run. */
+    public boolean adds(long snapshotId) {
+        return additionsById.containsKey(snapshotId);
+    }
+
+    /** A streaming sink deletes no data when it loses a race, and needs the 409 to find its earlier commit. */
+    private static boolean keepsItsFiles(Addition addition, Refusal refusal) {
+        return refusal.isLostRace() && StreamMarks.areIn(addition.summary());
+    }
+
+    public static void record(
+            Lineage table, long snapshotId, Map<String, String> summary, Origin origin, long atMillis) {
+        WriterSteps.addedTo(origin, summary, table).record(table, snapshotId);
+        origin.runs().forEach(run -> new Runs(table).record(run, snapshotId));
+        if (origin.branch() != null) {
+            StreamMarks.record(table, snapshotId, summary, origin.branch(), atMillis);
+        }
+    }
+
+    /** The runs that a snapshot names, and those of the snapshot that it is a cherry-pick of. */
+    public static List<Run> runsOf(
+            Lineage table, Map<String, String> summary, Supplier<List<String>> files, String principal) {
+        return Stream.concat(named(summary, files, principal), picked(table, summary).stream())
+                .distinct()
+                .toList();
+    }
+
+    private @Nullable Earlier earlier(Lineage table, Addition addition) {
+        Lineage.Landed landed = addition.source() == null ? null : table.landed(addition.snapshotId());
+        if (landed != null) {
+            return resent(table, addition, landed);
+        }
+        Long left = named(addition).findAny().isEmpty() ? null : leftWithRun(table, addition);
+        return rerun(table, addition, left != null ? left : headFor(table, addition));
+    }
+
+    /**
+     * The present head of a branch that has the addition's run and that the request would move, undoing the run and all
+     * that came since. Null if there is none, or if another of the run's branches has lost it and nothing came since.
+     */
+    private @Nullable Long leftWithRun(Lineage table, Addition addition) {
+        String own = addition.branch();
+        Set<String> destinations = moves.destinationsOf(addition);
+        Long left = null;
+        boolean cameSince = false;
+        for (String branch : own == null ? destinations : Sets.union(Set.of(own), destinations)) {
+            Long head = table.headOf(branch);
+            Receipt first = branch.equals(own) && moves.startOf(own) == null ? null : receiptOf(table, addition, head);
+            if (head != null && first != null && mayHaveMoved(table, first)) {
+                left = left != null ? left : head;
+                cameSince |= head != first.snapshotId();
+            }
+        }
+        boolean isRedo = left != null
+                && !cameSince
+                && destinations.stream().anyMatch(branch -> receiptOf(table, addition, table.headOf(branch)) == null);
+        return isRedo ? null : left;
+    }
+
+    /**
+     * Whether moving a branch may be a part of the run that landed so. A move that changed nothing is not sent, so a
+     * sender that states steps is given no redo.
+     */
+    private boolean mayHaveMoved(Lineage table, Receipt first) {
+        return statesSteps() || !Origin.of(table, first.snapshotId()).extras().isEmpty();
+    }
+
+    private @Nullable Receipt receiptOf(Lineage table, Addition addition, @Nullable Long head) {
+        return named(addition)
+                .flatMap(Repeats::withAnyones)
+                .map(run -> new Runs(table).receiptOf(run, head))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private @Nullable Earlier rerun(Lineage table, Addition addition, @Nullable Long head) {
+        List<Run> named = named(addition).flatMap(Repeats::withAnyones).toList();
+        List<Run> picked = picked(table, addition);
+        if (named.isEmpty() && picked.isEmpty() && !StreamMarks.areIn(addition.summary())) {
+            return null;
+        }
+        Runs runs = new Runs(table);
+        for (Run run : named) {
+            Receipt receipt = runs.receiptOf(run, head);
+            if (receipt != null) {
+                Origin first = Origin.of(table, receipt.snapshotId());
+                if (!WriterSteps.wereMade(addition.summary(), first)) {
+                    throw Refusal.alreadyCommitted(
+                            run.describe() + " has landed, but may have been another change: it is not known to have"
+                                    + " asked for all that this one does. This one was not applied",
+                            receipt);
+                }
+                // What a rollback left of a run that spans two branches may be only this snapshot's forerunner.
+                boolean whole = !moves.feeds(first.branch(), addition.branch())
+                        && moves.destinationsOf(addition).stream()
+                                .allMatch(branch -> receiptOf(table, addition, table.headOf(branch)) != null)
+                        && (addition.branch() == null
+                                || moves.drops(addition.branch())
+                                || receiptOf(table, addition, table.headOf(addition.branch())) != null);
+                return new Earlier(receipt, whole, first.extras(), moves.detourOf(addition, table));
+            }
+        }
+        PickedRuns.requireNew(table, picked, principal, head);
+        for (Run run : named) {
+            if (!runs.isDue(run, principal, head)
+                    && (run.kind() == Run.Kind.FLINK || !UnrecordedRuns.endBefore(table, head, run))) {
+                throw Refusal.alreadyCommitted(
+                        run.describe() + " is refused: the branch has come that far already, or its history cannot show"
+                                + " that it has not",
+                        null);
+            }
+        }
+        StreamMarks.requireNew(table, head, addition.summary());
+        return null;
+    }
+
+    /** The very snapshot has landed. That stays true after a rollback, as a key's record does. */
+    private Earlier resent(Lineage table, Addition addition, Lineage.Landed landed) {
+        if (!Objects.equals(addition.source(), landed.source())) {
+            throw Refusal.alreadyCommitted(
+                    "Snapshot " + addition.snapshotId() + " has already landed, with other files", landed.receipt());
+        }
+        Origin origin = Origin.of(table, addition.snapshotId());
+        boolean whole = addition.branch() == null
+                || addition.branch().equals(origin.branch())
+                || table.isAncestor(landed, table.headOf(addition.branch()));
+        return new Earlier(landed.receipt(), whole, origin.extras(), _ -> false);
+    }
+
+    /** The snapshot whose history an addition would join. A new branch starts from its parent. */
+    private @Nullable Long headFor(Lineage table, Addition addition) {
+        String branch = addition.branch();
+        Long start = moves.startOf(branch);
+        Long head = branch == null || start != null ? start : table.headOf(branch);
+        if (head != null) {
+            return head;
+        }
+        Long base = bases.get(addition.snapshotId());
+        // A snapshot on no branch and with no parent starts no history of its own, and can only be published to main.
+        return choosesParent || (branch == null && base == null) ? table.headOf(SnapshotRef.MAIN_BRANCH) : base;
+    }
+
+    private Stream<Run> named(Addition addition) {
+        return named(addition.summary(), () -> addition.files().get().added(), principal);
+    }
+
+    private static Stream<Run> named(Map<String, String> summary, Supplier<List<String>> files, String principal) {
+        return Stream.of(
+                        WriterSequence.runIn(summary, principal),
+                        StreamMarks.sparkRun(summary),
+                        StreamMarks.flinkRun(summary, files))
+                .filter(Objects::nonNull);
+    }
+
+    /** A source that this very request stages has no record yet, and may be a cherry-pick itself. */
+    private List<Run> picked(Lineage table, Addition addition) {
+        Set<Run> runs = new LinkedHashSet<>();
+        Addition pick = addition;
+        for (int picks = 0; picks < MAX_CHAINED_PICKS; picks++) {
+            Addition source = additionsById.get(sourceIdIn(pick.summary()));
+            if (source == null) {
+                runs.addAll(picked(table, pick.summary()));
+                return List.copyOf(runs);
+            }
+            named(source).forEach(runs::add);
+            pick = source;
+        }
+        throw new Refusal(Problem.TOO_LARGE, "One commit can chain fewer than " + MAX_CHAINED_PICKS + " cherry-picks");
+    }
+
+    /** A cherry-pick does not copy its source's summary. */
+    private static List<Run> picked(Lineage table, Map<String, String> summary) {
+        Long sourceId = sourceIdIn(summary);
+        if (sourceId == null) {
+            return List.of();
+        }
+        List<Run> recorded = Origin.of(table, sourceId).runs();
+        SnapshotInfo old =
+                recorded.isEmpty() && table.ancestry().predatesLines(sourceId) ? table.snapshot(sourceId) : null;
+        return old == null ? recorded : named(old.summary(), List::of, "").toList();
+    }
+
+    static @Nullable Long sourceIdIn(Map<String, String> summary) {
+        return Longs.tryParse(summary.getOrDefault(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP, ""));
+    }
+
+    /** A record that names no principal stops anyone's repeat. */
+    private static Stream<Run> withAnyones(Run run) {
+        return Stream.of(run, run.of("")).distinct();
+    }
+
+    private static Map.Entry<Run, String> on(Run run, Addition addition) {
+        return Map.entry(run, requireNonNullElse(addition.branch(), ""));
+    }
+}

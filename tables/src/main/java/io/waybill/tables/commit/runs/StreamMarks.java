@@ -1,0 +1,147 @@
+package io.waybill.tables.commit.runs;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.primitives.Longs;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.state.Ancestry;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Run;
+import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.StreamMark;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The marks that streaming sinks leave in their snapshots' summaries. A sink looks for its own last mark before it
+ * commits, and relies on a conflict to make it look again, so a commit is never moved past a newer mark of its stream.
+ */
+public final class StreamMarks {
+    private static final String FLINK_JOB = "flink.job-id";
+    private static final String FLINK_OPERATOR = "flink.operator-id";
+    private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
+    private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
+    private static final String SPARK_EPOCH = "spark.sql.streaming.epochId";
+    private static final String KAFKA_OFFSETS = StreamMark.KAFKA_OFFSETS;
+    private static final int MAX_SNAPSHOTS_SEARCHED = 20_000;
+
+    private StreamMarks() {}
+
+    public static boolean areIn(Map<String, String> summary) {
+        return !positions(summary).isEmpty();
+    }
+
+    /** A Flink sink's job and operator, or null. */
+    public static @Nullable String flinkSink(Map<String, String> summary) {
+        String job = summary.get(FLINK_JOB);
+        return job == null ? null : job + "/" + summary.getOrDefault(FLINK_OPERATOR, "");
+    }
+
+    static @Nullable Run sparkRun(Map<String, String> summary) {
+        String query = summary.get(SPARK_QUERY);
+        Long epoch = Longs.tryParse(summary.getOrDefault(SPARK_EPOCH, ""));
+        return query == null || epoch == null || epoch < 0 ? null : new Run(Run.Kind.SPARK, "", query, epoch);
+    }
+
+    /**
+     * One checkpoint can make several commits, and a job can count from 1 again, so the files are part of the run. A
+     * commit that shows none is no run: it is either empty, and harmless to repeat, or encrypted, and like any other.
+     */
+    static @Nullable Run flinkRun(Map<String, String> summary, Supplier<List<String>> files) {
+        String sink = flinkSink(summary);
+        if (sink == null || files.get().isEmpty()) {
+            return null;
+        }
+        String content = files.get().stream()
+                .sorted()
+                .collect(Collectors.joining("\n", summary.getOrDefault(FLINK_CHECKPOINT, "0") + "\n", ""));
+        return new Run(Run.Kind.FLINK, "", sink, Snapshots.sourceOf(content) >>> 1);
+    }
+
+    /**
+     * The commit that a sink will find on its branch if a rollback has discarded its last, or null if there is none
+     * since a time.
+     */
+    public static Lineage.@Nullable Landed beforeRollback(Lineage table, StreamMark discarded, long sinceMillis) {
+        Long headId = table.headOf(discarded.branch());
+        Lineage.Landed from = headId == null ? null : table.landed(headId);
+        while (from != null && from.runStart() > discarded.serial()) {
+            Lineage.Landed parent = table.landed(from.runParentId());
+            from = parent != null && parent.serial() < from.runStart() ? parent : null;
+        }
+        SnapshotInfo first = from == null ? null : table.snapshot(from.receipt().snapshotId());
+        return Stream.iterate(
+                        first,
+                        at -> at != null && at.timestampMillis() > sinceMillis,
+                        at -> table.snapshot(at.parentId()))
+                .limit(MAX_SNAPSHOTS_SEARCHED)
+                .filter(at -> positions(at.summary()).containsKey(discarded.stream()))
+                .findFirst()
+                .map(at -> table.landed(at.id()))
+                .orElse(null);
+    }
+
+    /** Whether one of the summary's streams has committed since the snapshot with this serial. */
+    public static boolean movedSince(Lineage table, Map<String, String> summary, long serial) {
+        return positions(summary).keySet().stream()
+                .map(stream -> last(table, stream, summary))
+                .anyMatch(mark -> mark != null && mark.serial() > serial);
+    }
+
+    /**
+     * Refuses the position of a last commit that has expired, which the sink cannot find and would make again. Only
+     * streams that have no {@link Run} to go by need this: Kafka Connect's, and Flink's from the first storage format.
+     */
+    static void requireNew(Lineage table, @Nullable Long headId, Map<String, String> summary) {
+        positions(summary).forEach((stream, position) -> {
+            StreamMark last = last(table, stream, summary);
+            if (last != null
+                    && (last.line() == 0 || stream.startsWith(KAFKA_OFFSETS))
+                    && last.position().equals(position)
+                    && !table.retains(last.snapshotId())
+                    && table.ancestry().contains(headId, last.place(table)) != Ancestry.Answer.NO) {
+                Lineage.Landed landed = table.landed(last.snapshotId());
+                throw Refusal.alreadyCommitted(
+                        "Stream %s already committed %s, in snapshot %d".formatted(stream, position, last.snapshotId()),
+                        landed == null ? null : landed.receipt());
+            }
+        });
+    }
+
+    /** Notes the marks of a snapshot that the table has. */
+    static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
+        positions(summary).forEach((stream, position) -> {
+            Ancestry.Place place = requireNonNull(table.landed(snapshotId)).place();
+            new StreamMark(stream, place.serial(), snapshotId, atMillis, position, branch, place.line()).record(table);
+        });
+    }
+
+    /** The first storage format knew a Flink sink by its operator alone. */
+    private static @Nullable StreamMark last(Lineage table, String stream, Map<String, String> summary) {
+        StreamMark last = StreamMark.last(table, stream);
+        return last == null && stream.startsWith("flink ")
+                ? StreamMark.last(table, "flink " + summary.getOrDefault(FLINK_OPERATOR, summary.get(FLINK_JOB)))
+                : last;
+    }
+
+    /** Each stream that a summary names, with how far it has come. */
+    private static Map<String, String> positions(Map<String, String> summary) {
+        Map<String, String> positions = new TreeMap<>();
+        summary.forEach((key, value) -> {
+            if (key.equals(FLINK_JOB)) {
+                positions.put("flink " + flinkSink(summary), value + " checkpoint " + summary.get(FLINK_CHECKPOINT));
+            } else if (key.equals(SPARK_QUERY)) {
+                positions.put("spark " + value, "epoch " + summary.get(SPARK_EPOCH));
+            } else if (key.startsWith(KAFKA_OFFSETS)) {
+                positions.put(key, value);
+            }
+        });
+        return positions;
+    }
+}
