@@ -11,7 +11,7 @@ import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Verdict;
-import io.waybill.tables.cleanup.Survey;
+import io.waybill.tables.cleanup.FootprintScan;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
@@ -116,7 +116,7 @@ public final class Footprints {
         Overlay rows = new Overlay(ledger.rows(), List.of());
         TableState table = TableState.read(ledger, tableId, null);
         if (table != null) {
-            Survey survey = new Survey(table, rows, warehouse);
+            FootprintScan survey = new FootprintScan(table, rows, warehouse);
             survey.readHistory();
             Parallel.await(ledger.sync());
             survey.readHeadsOf(requireNonNullElse(TableState.read(ledger, tableId, null), table));

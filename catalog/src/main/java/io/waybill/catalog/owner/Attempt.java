@@ -10,7 +10,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.DeletionMarks;
+import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.runs.Extras;
 import io.waybill.tables.commit.runs.Repeats;
@@ -47,7 +47,7 @@ final class Attempt {
     private final Commit commit;
     private final long beganMillis;
     private final Ledger ledger;
-    private final Rivals rivals;
+    private final InFlightCommits rivals;
     private final Censuses censuses;
     private final Platform platform;
     private final Transaction transaction;
@@ -70,7 +70,7 @@ final class Attempt {
             long beganMillis,
             Ledger ledger,
             Lanes lanes,
-            Rivals rivals,
+            InFlightCommits rivals,
             Censuses censuses,
             Platform platform,
             Function<Transaction, Step> newStep) {
@@ -244,7 +244,7 @@ final class Attempt {
                         null);
             }
             transaction.requireFit();
-            DeletionMarks marks = new DeletionMarks(ledger);
+            DeletionLocks marks = new DeletionLocks(ledger);
             tips.keySet()
                     .forEach(lane -> marks.admit(
                             requireNonNull(drafts.get(lane)).restsOn(),

@@ -21,9 +21,9 @@ final class Lane {
     /** Steps are built here. */
     final OneAtATime building;
 
-    final Places places;
-    final Readers readers = new Readers();
-    final Stay.Past stays = new Stay.Past();
+    final QueueSlots places;
+    final LoadPredictor readers = new LoadPredictor();
+    final QueueTimeout.Past stays = new QueueTimeout.Past();
 
     private final long tableId;
     private final Ledger ledger;
@@ -45,7 +45,7 @@ final class Lane {
 
     Lane(long tableId, Ledger ledger, Waits waits, Consumer<Lane> onResize) {
         this.building = new OneAtATime(waits);
-        this.places = new Places(MAX_UNDECIDED, waits);
+        this.places = new QueueSlots(MAX_UNDECIDED, waits);
         this.tableId = tableId;
         this.ledger = ledger;
         this.onResize = onResize;

@@ -56,7 +56,7 @@ public final class Pipeline {
     private final Platform platform;
     private final Waits waits;
     private final Lanes lanes;
-    private final Rivals rivals;
+    private final InFlightCommits rivals;
     private final Censuses censuses;
     private final LongAdder rebased = new LongAdder();
 
@@ -68,7 +68,7 @@ public final class Pipeline {
         this.borrower = borrower;
         this.platform = platform;
         this.waits = new Waits(platform);
-        this.rivals = new Rivals(ledger);
+        this.rivals = new InFlightCommits(ledger);
         this.lanes = new Lanes(ledger, waits, cacheBytes);
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }
@@ -106,7 +106,7 @@ public final class Pipeline {
         List<Step> attempts = new ArrayList<>();
         Stages stages = Stages.current();
         boolean borrows = names.size() > 1 && commit.caller().denial() == null;
-        Stay stay = new Stay(warehouse, waits, names.size() > 1);
+        QueueTimeout stay = new QueueTimeout(warehouse, waits, names.size() > 1);
         Decision decision = untilDecided(() -> {
             if (borrows) {
                 borrower.borrow(names, TIME_FOR_TRANSACTION);

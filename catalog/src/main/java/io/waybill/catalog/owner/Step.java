@@ -30,7 +30,7 @@ final class Step implements AutoCloseable {
     private final Uploads uploads;
     private final Transaction transaction;
     private final Waits waits;
-    private final List<Places> taken = new ArrayList<>();
+    private final List<QueueSlots> taken = new ArrayList<>();
     private final List<CompletableFuture<Boolean>> predecessorsProposed = new ArrayList<>();
     private final Map<Lane, Lane.Link> links = new LinkedHashMap<>();
     private final Map<Lane, Head> bases = new LinkedHashMap<>();
@@ -144,7 +144,7 @@ final class Step implements AutoCloseable {
     }
 
     private void givePlacesBack() {
-        taken.forEach(Places::giveBack);
+        taken.forEach(QueueSlots::giveBack);
         taken.clear();
     }
 

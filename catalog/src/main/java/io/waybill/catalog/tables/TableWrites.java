@@ -28,7 +28,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.DeletionMarks;
+import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.commit.Confined;
 import io.waybill.tables.commit.Refused;
 import io.waybill.tables.commit.Snapshots;
@@ -179,7 +179,7 @@ public final class TableWrites {
                     request,
                     ticket,
                     List.of(new TableChange(
-                            name, Naming.CREATE, new Import(metadata, warehouse, new DeletionMarks(ledger)))),
+                            name, Naming.CREATE, new Import(metadata, warehouse, new DeletionLocks(ledger)))),
                     false);
         }
         warehouse.requireDirectory(metadata.location());
@@ -203,7 +203,7 @@ public final class TableWrites {
     public Decision register(Request request, JsonNode body, Ticket ticket) {
         TableIdentifier name = nameIn(request, body);
         String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
-        DeletionMarks marks = new DeletionMarks(ledger);
+        DeletionLocks marks = new DeletionLocks(ledger);
         Import file = Import.ofFile(location, warehouse, marks);
         Naming naming = flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE;
         long beganMillis = ledger.now();

@@ -14,7 +14,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
-import io.waybill.tables.cleanup.DeletionMarks;
+import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.cleanup.Purge;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
@@ -51,7 +51,7 @@ final class Deleter {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Warehouse warehouse;
-    private final DeletionMarks marks;
+    private final DeletionLocks marks;
     private final Departures departures;
     private long nextMark;
 
@@ -59,7 +59,7 @@ final class Deleter {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
-        this.marks = new DeletionMarks(ledger);
+        this.marks = new DeletionLocks(ledger);
         this.departures = new Departures(ledger, warehouse);
     }
 

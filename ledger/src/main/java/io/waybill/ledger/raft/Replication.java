@@ -10,7 +10,7 @@ import io.waybill.ledger.raft.bridge.Elections;
 import io.waybill.ledger.raft.bridge.Installs;
 import io.waybill.ledger.raft.bridge.RaftAnswers;
 import io.waybill.ledger.raft.bridge.RaftCalls;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Checkpoints;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.EngineSettings;
@@ -29,10 +29,10 @@ import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.guard.KnownHosts;
 import io.waybill.ledger.raft.guard.LedgerClock;
-import io.waybill.ledger.raft.guard.Lookout;
 import io.waybill.ledger.raft.guard.Marking;
 import io.waybill.ledger.raft.guard.Marks;
 import io.waybill.ledger.raft.guard.Repair;
+import io.waybill.ledger.raft.guard.Surveyor;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Security;
@@ -78,7 +78,7 @@ final class Replication implements AutoCloseable {
     final NetworkMessenger messenger;
     private final Engine engine;
     private final Leadership leadership;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final ForkAlarm forkAlarm;
     final LedgerClock clock = new LedgerClock(System::nanoTime);
     private final StandstillWatch standstills;
@@ -106,7 +106,7 @@ final class Replication implements AutoCloseable {
         engine = new Engine(config);
         leadership = new Leadership(config);
         settings = new EngineSettings(new OfferCheck(leadership, this::halt), this::halt);
-        backlog = new Backlog(engine, leadership);
+        backlog = new ApplyLag(engine, leadership);
         forkAlarm = new ForkAlarm(engine, leadership, store.appliedIndex(), directory.raft(), this::halt);
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
@@ -228,7 +228,7 @@ final class Replication implements AutoCloseable {
         }
         store.raiseFormat();
         KnownHosts hosts = new KnownHosts(config, engine, marks);
-        Lookout lookout = new Lookout(config, directory, network, engine, leadership, guard, marks, clock, hosts);
+        Surveyor lookout = new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, hosts);
         Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, backlog);
         Dispatcher dispatcher = messenger.dispatcher();
         new RaftAnswers(engine, guard, leadership, elections, backlog, forkAlarm, this::halt).serve(dispatcher);

@@ -1,7 +1,7 @@
 package io.waybill.ledger.raft;
 
 import com.alipay.sofa.jraft.entity.LogId;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.flow.Applier;
 import io.waybill.ledger.raft.guard.DiskGuard;
@@ -18,7 +18,7 @@ final class Upkeep {
     private final DiskGuard guard;
     private final Marks marks;
     private final Consumer<String> halt;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final AtomicLong flushes = new AtomicLong();
     private long markedBytes;
     private final Stall logStall = new Stall("The log has not reached the disk");
@@ -31,7 +31,7 @@ final class Upkeep {
             DiskGuard guard,
             Marks marks,
             Consumer<String> halt,
-            Backlog backlog) {
+            ApplyLag backlog) {
         this.config = config;
         this.engine = engine;
         this.applier = applier;

@@ -9,7 +9,7 @@ import io.waybill.tables.cleanup.ExpiredSnapshots.Found;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.compat.DroppedBranches;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -19,8 +19,8 @@ import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
-import io.waybill.tables.state.StreamMark;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -42,7 +42,7 @@ public final class Expiry implements Change {
 
     private static final int MAX_SNAPSHOTS_AT_ONCE = 5_000;
 
-    private final List<StreamMark> marks;
+    private final List<SinkCheckpoint> marks;
     private final Function<Definition, @Nullable Retention> retention;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
@@ -54,7 +54,7 @@ public final class Expiry implements Change {
      */
     public Expiry(Draft preview, Rows rows, Function<Definition, @Nullable Retention> retention) {
         this.retention = retention;
-        this.marks = StreamMark.all(rows, preview.tableId());
+        this.marks = SinkCheckpoint.all(rows, preview.tableId());
         Retention wanted = retention.apply(preview.definition());
         this.due = wanted == null
                 ? null
@@ -116,7 +116,7 @@ public final class Expiry implements Change {
     private Map<Long, Long> heldBySinks(Draft draft) {
         Lineage table = draft.lineage();
         Map<Long, Long> held = new HashMap<>();
-        for (StreamMark mark : marks) {
+        for (SinkCheckpoint mark : marks) {
             // Kafka Connect builds its commits anew, so nothing but that snapshot tells it which files it has added.
             long since = mark.isKafkas() ? Long.MIN_VALUE : draft.nowMillis() - STREAM_RETENTION.toMillis();
             if (mark.atMillis() <= since || mark.isSparks()) {
@@ -124,7 +124,7 @@ public final class Expiry implements Change {
             }
             Lineage.Landed last = table.landed(mark.snapshotId());
             boolean discarded = last == null || !table.isAncestor(last, draft.headOf(mark.branch()));
-            Stream.of(last, discarded ? StreamMarks.beforeRollback(table, mark, since) : null)
+            Stream.of(last, discarded ? SinkCheckpoints.beforeRollback(table, mark, since) : null)
                     .filter(sought -> sought != null && sought.retained())
                     .forEach(sought -> draft.refs().values().stream()
                             .filter(ref -> table.isAncestor(sought, ref.snapshotId()))

@@ -24,7 +24,7 @@ public final class Purge {
     private static final int FILES_PER_CHECK = 500;
 
     private final Warehouse warehouse;
-    private final DeletionMarks marks;
+    private final DeletionLocks marks;
     private final List<String> directories;
     private final Supplier<List<TableState>> neighbours;
     private final NamedFiles needed;
@@ -41,7 +41,7 @@ public final class Purge {
      */
     public Purge(
             Warehouse warehouse,
-            DeletionMarks marks,
+            DeletionLocks marks,
             List<String> directories,
             Supplier<List<TableState>> neighbours,
             long horizonMillis) {

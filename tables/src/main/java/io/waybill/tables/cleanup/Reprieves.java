@@ -33,7 +33,7 @@ final class Reprieves {
         List<String> over = new ArrayList<>();
         List<Edit> notes = new ArrayList<>();
         for (String file : files) {
-            byte[] key = key(DeletionMarks.hash(file));
+            byte[] key = key(DeletionLocks.hash(file));
             byte[] since = ledger.rows().get(key);
             if (since == null) {
                 notes.add(new Edit.Put(key, new Packer().number(ledger.now()).pack()));

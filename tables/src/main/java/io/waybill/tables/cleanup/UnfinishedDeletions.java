@@ -39,7 +39,7 @@ public final class UnfinishedDeletions {
      */
     static Edit.Put row(long untilMillis, long id, List<String> files) {
         Packer out = new Packer();
-        files.forEach(file -> out.fixed(DeletionMarks.hash(file)));
+        files.forEach(file -> out.fixed(DeletionLocks.hash(file)));
         return new Edit.Put(prefix().fixed(untilMillis).fixed(id).pack(), out.pack());
     }
 
@@ -57,7 +57,7 @@ public final class UnfinishedDeletions {
     }
 
     public boolean contains(String file) {
-        return (hasUnanswered || hasReprieves || !ofBatches.isEmpty()) && contains(DeletionMarks.hash(file));
+        return (hasUnanswered || hasReprieves || !ofBatches.isEmpty()) && contains(DeletionLocks.hash(file));
     }
 
     boolean contains(long path) {

@@ -21,20 +21,21 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable JSON array that is cheap to extend and already rendered: perhaps a {@link Backlog}, then compressed
+ * An immutable JSON array that is cheap to extend and already rendered: perhaps a {@link UnreadHistory}, then compressed
  * chunks, then a short open tail. Whatever needs the backlog may throw {@link Superseded}.
  */
 public final class HistoryList {
     static final HistoryList EMPTY = new HistoryList(null, List.of(), 0, List.of(), 0);
     private static final long BYTES_PER_ORDINAL = 32;
 
-    private final @Nullable Backlog backlog;
+    private final @Nullable UnreadHistory backlog;
     private final List<Chunk> chunks;
     private final long chunkWeight;
     private final List<Entry> tail;
     private final int size;
 
-    private HistoryList(@Nullable Backlog backlog, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
+    private HistoryList(
+            @Nullable UnreadHistory backlog, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
         this.backlog = backlog;
         this.chunks = chunks;
         this.chunkWeight = chunkWeight;
@@ -42,7 +43,7 @@ public final class HistoryList {
         this.size = size;
     }
 
-    static HistoryList of(Backlog backlog) {
+    static HistoryList of(UnreadHistory backlog) {
         return backlog.size() == 0 ? EMPTY : new HistoryList(backlog, List.of(), 0, List.of(), backlog.size());
     }
 
@@ -145,7 +146,7 @@ public final class HistoryList {
         if (backlog == null || backlog.isRead()) {
             return keep(allChunks(), stays);
         }
-        Backlog older = backlog.keep(stays, last);
+        UnreadHistory older = backlog.keep(stays, last);
         HistoryList newer = keep(chunks, stays);
         return older.size() == 0
                 ? newer
@@ -200,7 +201,7 @@ public final class HistoryList {
     }
 
     /** Rows cannot be read backwards, so this starts ever further back until it has enough. */
-    private HistoryList newestOfUnread(int count, Backlog unread) {
+    private HistoryList newestOfUnread(int count, UnreadHistory unread) {
         long last = Entry.versionOf(unread.end());
         Reservation.take(BYTES_PER_ORDINAL * count);
         for (long versions = count; ; versions *= 4) {

@@ -97,8 +97,8 @@ public final class InheritedRuns {
         // The first storage format's rows stand for those that have not landed since.
         RowKind.WRITER.forEach(
                 stored, original.tableId(), (name, _) -> series.add(new Run(Run.Kind.WRITER, "", name.text(), 0)));
-        StreamMark.all(stored, original.tableId()).stream()
-                .filter(StreamMark::isSparks)
+        SinkCheckpoint.all(stored, original.tableId()).stream()
+                .filter(SinkCheckpoint::isSparks)
                 .forEach(mark ->
                         series.add(new Run(Run.Kind.SPARK, "", mark.stream().replaceFirst("^spark ", ""), 0)));
         series.removeIf(run -> !run.rises());

@@ -382,7 +382,7 @@ public final class Runs {
             Unpacker in = new Unpacker(old);
             return oldLanding(in.number(), Receipt.read(in));
         }
-        StreamMark mark = run.kind() == Run.Kind.SPARK ? StreamMark.last(table, "spark " + run.name()) : null;
+        SinkCheckpoint mark = run.kind() == Run.Kind.SPARK ? SinkCheckpoint.last(table, "spark " + run.name()) : null;
         Long epoch = mark == null ? null : Longs.tryParse(mark.position().replace("epoch ", ""));
         if (mark == null || mark.line() != 0 || epoch == null || epoch < 0) {
             return null;

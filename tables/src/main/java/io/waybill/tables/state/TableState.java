@@ -128,7 +128,7 @@ public record TableState(
                             .filter(Objects::nonNull)
                             .toList()
                     : List.of();
-            return HistoryList.of(new Backlog(ledger, id, head, kind, named, onGrowth));
+            return HistoryList.of(new UnreadHistory(ledger, id, head, kind, named, onGrowth));
         }
     }
 }

@@ -8,7 +8,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
 import io.waybill.ledger.raft.guard.DiskGuard;
@@ -29,12 +29,12 @@ public final class Elections {
     private final Network network;
     private final DiskGuard guard;
     private final Leadership leadership;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final Multiset<String> awaited = ConcurrentHashMultiset.create();
     private @Nullable Poll poll;
 
     public Elections(
-            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, Backlog backlog) {
+            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag backlog) {
         this.self = self;
         this.engine = engine;
         this.network = network;

@@ -10,7 +10,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.ForkAlarm;
 import io.waybill.ledger.raft.engine.Leadership;
@@ -33,7 +33,7 @@ public final class RaftAnswers {
     private final DiskGuard guard;
     private final Leadership leadership;
     private final Elections elections;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final ForkAlarm forkAlarm;
     private final Consumer<String> halt;
 
@@ -42,7 +42,7 @@ public final class RaftAnswers {
             DiskGuard guard,
             Leadership leadership,
             Elections elections,
-            Backlog backlog,
+            ApplyLag backlog,
             ForkAlarm forkAlarm,
             Consumer<String> halt) {
         this.engine = engine;

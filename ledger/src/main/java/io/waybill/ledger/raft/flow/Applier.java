@@ -3,7 +3,7 @@ package io.waybill.ledger.raft.flow;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.Verdict;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Store;
 import java.nio.ByteBuffer;
@@ -23,11 +23,12 @@ public final class Applier {
     private final Proposer proposer;
     private final Reads reads;
     private final Digests digests;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final long heldAtStart;
     private final AtomicLong commandBytes = new AtomicLong();
 
-    public Applier(Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, Backlog backlog) {
+    public Applier(
+            Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, ApplyLag backlog) {
         this.store = store;
         this.sequencer = sequencer;
         this.proposer = proposer;

@@ -6,7 +6,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.Roster;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
 import io.waybill.ledger.raft.guard.DiskGuard;
@@ -78,10 +78,10 @@ public final class ReadIndex {
     private final Network network;
     private final DiskGuard guard;
     private final Leadership leadership;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
 
     public ReadIndex(
-            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, Backlog backlog) {
+            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag backlog) {
         this.self = self;
         this.engine = engine;
         this.network = network;

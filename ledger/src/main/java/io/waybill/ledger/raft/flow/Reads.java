@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
 import java.util.ArrayDeque;
@@ -37,7 +37,7 @@ public final class Reads {
     private final Engine engine;
     private final ReadIndex readIndex;
     private final Leadership leadership;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final BooleanSupplier leased;
     private final Pacer questions;
     private final Deque<Group> groups = new ArrayDeque<>();
@@ -52,7 +52,7 @@ public final class Reads {
             Engine engine,
             ReadIndex readIndex,
             Leadership leadership,
-            Backlog backlog,
+            ApplyLag backlog,
             BooleanSupplier leased,
             ScheduledExecutorService thread) {
         this.config = config;

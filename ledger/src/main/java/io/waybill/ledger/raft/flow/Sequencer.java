@@ -12,7 +12,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.Member;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.CommitGate;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
@@ -38,7 +38,7 @@ public final class Sequencer {
     private final Network network;
     private final Leadership leadership;
     private final LedgerClock clock;
-    private final Backlog backlog;
+    private final ApplyLag backlog;
     private final Marking marking;
     private final StandstillWatch standstills;
     private final Map<Long, RangeSet<Long>> takenBySession = new HashMap<>();
@@ -54,7 +54,7 @@ public final class Sequencer {
             Network network,
             Leadership leadership,
             LedgerClock clock,
-            Backlog backlog,
+            ApplyLag backlog,
             Marking marking,
             StandstillWatch standstills) {
         this.self = self;

@@ -1,4 +1,4 @@
 /**
- * What a node trusts. The {@code Lookout} surveys the voters, for the {@code DiskGuard} and the {@code LedgerClock}.
+ * What a node trusts. The {@code Surveyor} surveys the voters, for the {@code DiskGuard} and the {@code LedgerClock}.
  */
 package io.waybill.ledger.raft.guard;

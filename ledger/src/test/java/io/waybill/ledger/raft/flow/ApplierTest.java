@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.Iterator;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
-import io.waybill.ledger.raft.engine.Backlog;
+import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Store;
 import java.lang.reflect.Proxy;
@@ -31,7 +31,7 @@ class ApplierTest {
     @Test
     void aLongLogIsAppliedAFewMegabytesAtATime(@TempDir Path folder) {
         try (Store store = Store.open(folder)) {
-            Backlog backlog = new Backlog(null, null);
+            ApplyLag backlog = new ApplyLag(null, null);
             Reads reads = new Reads(null, null, null, null, backlog, () -> true, null);
             Applier applier = new Applier(store, null, proposer, reads, new Digests(store, null, null), backlog);
             AtomicLong index = new AtomicLong(1);

@@ -9,7 +9,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Snapshots;
-import io.waybill.tables.commit.compat.Survivor;
+import io.waybill.tables.commit.compat.OrphanedSnapshot;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.commit.fileguard.RewrittenPartitions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
@@ -57,7 +57,7 @@ public final class SentSnapshot {
     /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
     private boolean missesDeletes;
 
-    /** Whether it was inspected as a {@link Survivor}. */
+    /** Whether it was inspected as a {@link OrphanedSnapshot}. */
     private boolean survives;
 
     public SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
@@ -104,7 +104,7 @@ public final class SentSnapshot {
         }
     }
 
-    /** Whether the request removes it, and its writer has deleted its list already. A {@link Survivor} answers for it. */
+    /** Whether the request removes it, and its writer has deleted its list already. A {@link OrphanedSnapshot} answers for it. */
     private boolean isGone() {
         return sent.keyId() == null && expiring.contains(sent.id()) && lacksList.get();
     }
@@ -133,7 +133,7 @@ public final class SentSnapshot {
         Long baseId = steps.getFirst().sent.parentId();
         Object parent = baseInRequest != null ? baseInRequest.delta : Parents.receiptOf(table, baseId);
         if (delta == null || !Objects.equals(parent, comparedWith)) {
-            Survivor.Base base = base(table, parentInRequest);
+            OrphanedSnapshot.Base base = base(table, parentInRequest);
             comparedWith = parent;
             missesDeletes = baseInRequest != null && baseInRequest.hidesDeletes();
             delta = new Once<>(() -> compare(steps, base));
@@ -150,7 +150,7 @@ public final class SentSnapshot {
         return missesDeletes || !requireNonNull(delta).get().needed().files().isEmpty();
     }
 
-    private Delta compare(List<SentSnapshot> steps, Survivor.Base base) {
+    private Delta compare(List<SentSnapshot> steps, OrphanedSnapshot.Base base) {
         survives = false;
         List<Manifest> parentList = base.list();
         if (steps.size() == 1 && parentList != null) {
@@ -168,25 +168,26 @@ public final class SentSnapshot {
             }
         }
         survives = true;
-        return new Survivor(steps.stream().map(SentSnapshot::sent).toList(), manifests)
+        return new OrphanedSnapshot(steps.stream().map(SentSnapshot::sent).toList(), manifests)
                 .inspect(list.get(), base, files);
     }
 
     /** Its parent, or that of the first of its {@link #steps}. */
-    private Survivor.Base base(Lineage table, @Nullable SentSnapshot parentInRequest) {
+    private OrphanedSnapshot.Base base(Lineage table, @Nullable SentSnapshot parentInRequest) {
         SentSnapshot first = steps().getFirst();
         SentSnapshot inRequest = first.equals(this) ? parentInRequest : first.previous;
         if (inRequest != null) {
-            return new Survivor.Base(inRequest.listFor(sent), null);
+            return new OrphanedSnapshot.Base(inRequest.listFor(sent), null);
         }
         try {
-            return new Survivor.Base(Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId())), null);
+            return new OrphanedSnapshot.Base(
+                    Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId())), null);
         } catch (Refusal refusal) {
             SnapshotInfo base = first.outlivesParent() ? table.snapshot(first.sent.parentId()) : null;
             if (base == null || base.keyId() != null || !isMissing(base.manifestList())) {
                 throw refusal;
             }
-            return new Survivor.Base(null, base);
+            return new OrphanedSnapshot.Base(null, base);
         }
     }
 
@@ -313,7 +314,7 @@ public final class SentSnapshot {
         }
         Delta read = isGone() ? null : inspect(table, parentInRequest);
         if (read == null || survives) {
-            throw Survivor.cannotBeRemade(sent);
+            throw OrphanedSnapshot.cannotBeRemade(sent);
         }
         Map<String, Long> sizes = read.check().corrections();
         read.check().guard(uploads, sizes);

@@ -10,7 +10,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.Ancestry.Answer;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
@@ -111,7 +111,7 @@ public final class FileGuard {
             throw Refusal.alreadyCommitted("The commit adds " + twice + " twice", null);
         }
         Map<String, Event> repeated = repeated(table, snapshot.parentId(), history, removed, draft.nowMillis());
-        if (!repeated.isEmpty() && draft.isRebased() && StreamMarks.areIn(snapshot.summary())) {
+        if (!repeated.isEmpty() && draft.isRebased() && SinkCheckpoints.areIn(snapshot.summary())) {
             throw Refusal.lostRace("Cannot rebase: a newer snapshot has the same files");
         }
         if (!repeated.isEmpty()) {

@@ -1,7 +1,7 @@
 package io.waybill.tables.commit.rebase;
 
 import com.google.common.primitives.Ints;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.Map;
@@ -44,7 +44,7 @@ public record RebaseConsent(@Nullable Boolean header, Predicate<Definition> enab
         Map<String, String> summary = snapshot.summary();
         String engine = summary.get(EnvironmentContext.ENGINE_NAME);
         if (!snapshot.is(DataOperations.APPEND)
-                || StreamMarks.areIn(summary)
+                || SinkCheckpoints.areIn(summary)
                 || summary.containsKey("spark.sql.streaming.epochId")) {
             return false;
         }

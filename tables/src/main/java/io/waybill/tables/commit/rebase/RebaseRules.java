@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -64,7 +64,7 @@ public final class RebaseRules {
             throw Refusal.lostRace(
                     "Cannot rebase: snapshot %d is not a known ancestor of %d".formatted(baseId, headId));
         }
-        if (StreamMarks.movedSince(table, summary, base == null ? 0 : base.serial())) {
+        if (SinkCheckpoints.movedSince(table, summary, base == null ? 0 : base.serial())) {
             throw Refusal.lostRace("Cannot rebase: the same stream has committed since snapshot " + baseId);
         }
     }

@@ -4,11 +4,11 @@ import com.google.common.primitives.Longs;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.commit.Change;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
-import io.waybill.tables.state.StreamMark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -85,7 +85,7 @@ public final class BrokenSnapshots implements Change {
     private static Stream<String> sinksOf(SnapshotInfo snapshot, long nowMillis) {
         boolean isRecent = snapshot.timestampMillis() > nowMillis - Ledger.KEY_LIFETIME.toMillis();
         return Stream.concat(
-                Stream.ofNullable(isRecent ? StreamMarks.flinkSink(snapshot.summary()) : null),
-                snapshot.summary().keySet().stream().filter(key -> key.startsWith(StreamMark.KAFKA_OFFSETS)));
+                Stream.ofNullable(isRecent ? SinkCheckpoints.flinkSink(snapshot.summary()) : null),
+                snapshot.summary().keySet().stream().filter(key -> key.startsWith(SinkCheckpoint.KAFKA_OFFSETS)));
     }
 }

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.TableUuids;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.DeletionMarks;
+import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Once;
@@ -50,18 +50,18 @@ import org.jspecify.annotations.Nullable;
 public final class Import implements Change {
     private final TableMetadata metadata;
     private final Warehouse warehouse;
-    private final DeletionMarks marks;
+    private final DeletionLocks marks;
     private final List<SnapshotInfo> snapshots;
     private final boolean repaired;
     private @Nullable Once<ImportedFiles> files;
     private @Nullable Once<ImportedHistory> history;
 
-    public Import(TableMetadata metadata, Warehouse warehouse, DeletionMarks marks) {
+    public Import(TableMetadata metadata, Warehouse warehouse, DeletionLocks marks) {
         this(metadata, false, warehouse, marks);
     }
 
     /** @param repaired whether the metadata differs from its file, so that the table needs a new one */
-    private Import(TableMetadata metadata, boolean repaired, Warehouse warehouse, DeletionMarks marks) {
+    private Import(TableMetadata metadata, boolean repaired, Warehouse warehouse, DeletionLocks marks) {
         this.metadata = metadata;
         this.repaired = repaired;
         this.warehouse = warehouse;
@@ -69,7 +69,7 @@ public final class Import implements Change {
         this.snapshots = parentsFirst(metadata);
     }
 
-    public static Import ofFile(String location, Warehouse warehouse, DeletionMarks marks) {
+    public static Import ofFile(String location, Warehouse warehouse, DeletionLocks marks) {
         String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
         Reservation.takeToParse(json);
         return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {

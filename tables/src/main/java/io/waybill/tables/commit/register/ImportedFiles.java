@@ -5,7 +5,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.LiveFileSearch;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
-import io.waybill.tables.commit.runs.StreamMarks;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
@@ -137,7 +137,7 @@ final class ImportedFiles {
         Map<String, Integer> bySink = new HashMap<>();
         List<SnapshotInfo> chosen = new ArrayList<>();
         for (SnapshotInfo snapshot : snapshots.reversed()) {
-            String sink = StreamMarks.flinkSink(snapshot.summary());
+            String sink = SinkCheckpoints.flinkSink(snapshot.summary());
             if ((sink != null && bySink.merge(sink, 1, Integer::sum) <= COMMITS_PER_FLINK_SINK)
                     || (isRecent(snapshot.id()) && !snapshot.is(DataOperations.APPEND))) {
                 chosen.add(snapshot);
@@ -194,7 +194,7 @@ final class ImportedFiles {
                         entry);
             }
         }
-        if (StreamMarks.flinkSink(snapshot.summary()) != null) {
+        if (SinkCheckpoints.flinkSink(snapshot.summary()) != null) {
             flinkFiles.put(snapshot.id(), List.copyOf(own));
         }
     }

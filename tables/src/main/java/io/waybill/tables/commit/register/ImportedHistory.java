@@ -1,7 +1,7 @@
 package io.waybill.tables.commit.register;
 
+import io.waybill.tables.cleanup.FootprintScan;
 import io.waybill.tables.cleanup.HistoryWalk;
-import io.waybill.tables.cleanup.Survey;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Territory;
@@ -55,7 +55,7 @@ final class ImportedHistory {
     /** If there was too much, or storage failed, the table may name any file until it has been read in the background. */
     void enter(Draft draft) {
         for (String file : samples.values()) {
-            Survey.enter(draft.lineage().rows(), draft.tableId(), draft.definition(), file);
+            FootprintScan.enter(draft.lineage().rows(), draft.tableId(), draft.definition(), file);
             draft.restOn(Locations.directoryOf(file));
         }
         if (walk.hasSkippedAny() || samples.size() > MAX_DIRECTORIES) {

@@ -111,7 +111,7 @@ public final class Repeats {
     /** Reads the files that will be needed under the table's lock: a Flink commit's, and any that are to be refused. */
     public void fetch(boolean doomed) {
         for (Addition addition : additions) {
-            if (doomed || StreamMarks.flinkSink(addition.summary()) != null) {
+            if (doomed || SinkCheckpoints.flinkSink(addition.summary()) != null) {
                 var _ = addition.files().get();
             }
         }
@@ -307,7 +307,7 @@ public final class Repeats {
 
     /** A streaming sink deletes no data when it loses a race, and needs the 409 to find its earlier commit. */
     private static boolean keepsItsFiles(Addition addition, Refusal refusal) {
-        return refusal.isLostRace() && StreamMarks.areIn(addition.summary());
+        return refusal.isLostRace() && SinkCheckpoints.areIn(addition.summary());
     }
 
     public static void record(
@@ -315,7 +315,7 @@ public final class Repeats {
         WriterSteps.addedTo(origin, summary, table).record(table, snapshotId);
         origin.runs().forEach(run -> new Runs(table).record(run, snapshotId));
         if (origin.branch() != null) {
-            StreamMarks.record(table, snapshotId, summary, origin.branch(), atMillis);
+            SinkCheckpoints.record(table, snapshotId, summary, origin.branch(), atMillis);
         }
     }
 
@@ -379,7 +379,7 @@ public final class Repeats {
     private @Nullable Earlier rerun(Lineage table, Addition addition, @Nullable Long head) {
         List<Run> named = named(addition).flatMap(Repeats::withAnyones).toList();
         List<Run> picked = picked(table, addition);
-        if (named.isEmpty() && picked.isEmpty() && !StreamMarks.areIn(addition.summary())) {
+        if (named.isEmpty() && picked.isEmpty() && !SinkCheckpoints.areIn(addition.summary())) {
             return null;
         }
         Runs runs = new Runs(table);
@@ -413,7 +413,7 @@ public final class Repeats {
                         null);
             }
         }
-        StreamMarks.requireNew(table, head, addition.summary());
+        SinkCheckpoints.requireNew(table, head, addition.summary());
         return null;
     }
 
@@ -450,8 +450,8 @@ public final class Repeats {
     private static Stream<Run> named(Map<String, String> summary, Supplier<List<String>> files, String principal) {
         return Stream.of(
                         WriterSequence.runIn(summary, principal),
-                        StreamMarks.sparkRun(summary),
-                        StreamMarks.flinkRun(summary, files))
+                        SinkCheckpoints.sparkRun(summary),
+                        SinkCheckpoints.flinkRun(summary, files))
                 .filter(Objects::nonNull);
     }
 

@@ -61,7 +61,7 @@ final class UnrecordedRuns {
     /** The run that a snapshot names, if it is of the same writer or query as another. */
     private static @Nullable Run seriesIn(SnapshotInfo snapshot, Run other) {
         Run named = other.kind() == Run.Kind.SPARK
-                ? StreamMarks.sparkRun(snapshot.summary())
+                ? SinkCheckpoints.sparkRun(snapshot.summary())
                 : WriterSequence.runIn(snapshot.summary(), other.principal());
         return named != null && named.name().equals(other.name()) ? named : null;
     }

@@ -11,12 +11,12 @@ import io.waybill.tables.state.TableState;
 import java.util.stream.Stream;
 
 /** Enters in the {@link Footprint} index the files that a table gained while the catalog was not looking. */
-public final class Survey {
+public final class FootprintScan {
     private final TableState table;
     private final Overlay rows;
     private final Warehouse warehouse;
 
-    public Survey(TableState table, Overlay rows, Warehouse warehouse) {
+    public FootprintScan(TableState table, Overlay rows, Warehouse warehouse) {
         this.table = table;
         this.rows = rows;
         this.warehouse = warehouse;

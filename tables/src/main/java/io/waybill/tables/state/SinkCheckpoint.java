@@ -15,26 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param position how far the stream had come
  * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the mark was written before lines were kept
  */
-public record StreamMark(
+public record SinkCheckpoint(
         String stream, long serial, long snapshotId, long atMillis, String position, String branch, long line) {
     public static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
 
     /** Each stream's last commit to each branch. */
-    public static List<StreamMark> all(Rows rows, long tableId) {
-        List<StreamMark> marks = new ArrayList<>();
+    public static List<SinkCheckpoint> all(Rows rows, long tableId) {
+        List<SinkCheckpoint> marks = new ArrayList<>();
         RowKind.STREAM.forEach(rows, tableId, (name, row) -> marks.add(read(name.text(), row)));
         return marks;
     }
 
     /** The stream's last commit to any branch. */
-    public static @Nullable StreamMark last(Lineage table, String stream) {
+    public static @Nullable SinkCheckpoint last(Lineage table, String stream) {
         byte[] row = table.rows().get(key(table, stream).pack());
         return row == null ? null : read(stream, row);
     }
 
     /** Makes this the stream's last commit. One to another branch moves aside, so the usual cost is one row. */
     public void record(Lineage table) {
-        StreamMark last = last(table, stream);
+        SinkCheckpoint last = last(table, stream);
         if (last != null && !last.branch.equals(branch)) {
             table.rows().put(key(table, stream).text(last.branch).pack(), last.row());
             table.rows().delete(key(table, stream).text(branch).pack());
@@ -55,9 +55,9 @@ public record StreamMark(
         return landed != null ? landed.place() : new Ancestry.Place(line, serial);
     }
 
-    private static StreamMark read(String stream, byte[] row) {
+    private static SinkCheckpoint read(String stream, byte[] row) {
         Unpacker in = new Unpacker(row);
-        return new StreamMark(
+        return new SinkCheckpoint(
                 stream,
                 in.number(),
                 in.fixed(),

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * commit, so to refuse it for that would leave the branch unreadable. It answers for the request's snapshots that have
  * gone before it, and is compared with what is left of their base: file by file where that can be read, and else by counts.
  */
-public final class Survivor {
+public final class OrphanedSnapshot {
     private final SnapshotInfo snapshot;
     private final List<SnapshotInfo> steps;
     private final Manifests manifests;
@@ -44,7 +44,7 @@ public final class Survivor {
             @Nullable List<Manifest> list, @Nullable SnapshotInfo summary) {}
 
     /** @param steps the request's snapshots that are gone, oldest first, and then the survivor */
-    public Survivor(List<SnapshotInfo> steps, Manifests manifests) {
+    public OrphanedSnapshot(List<SnapshotInfo> steps, Manifests manifests) {
         this.snapshot = steps.getLast();
         this.steps = steps;
         this.manifests = manifests;

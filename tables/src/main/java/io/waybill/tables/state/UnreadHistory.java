@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Rows are only ever removed from its range. So it is either all there, or {@link Superseded}. A version that removes
  * some gets a new backlog, which holds in memory what stays before the last of them.
  */
-final class Backlog {
+final class UnreadHistory {
     /** A guess, until it is read. */
     private static final long BYTES_PER_ENTRY = 120;
 
@@ -39,12 +39,12 @@ final class Backlog {
      * @param named those of its entries that refs point to
      * @param onRead tells whoever caches it that its weight has changed
      */
-    Backlog(Ledger ledger, long tableId, Head head, ListKind kind, List<Entry> named, Runnable onRead) {
+    UnreadHistory(Ledger ledger, long tableId, Head head, ListKind kind, List<Entry> named, Runnable onRead) {
         this(ledger, tableId, head, kind, onRead, named, List.of(), head.firstOrdinals()[kind.ordinal()], (int)
                 head.sizes()[kind.ordinal()]);
     }
 
-    private Backlog(
+    private UnreadHistory(
             Ledger ledger,
             long tableId,
             Head head,
@@ -116,7 +116,7 @@ final class Backlog {
     }
 
     /** With only the entries that pass a test, as all do after the ordinal {@code last}. */
-    Backlog keep(LongPredicate test, long last) {
+    UnreadHistory keep(LongPredicate test, long last) {
         Chunk.Cutter cutter = new Chunk.Cutter();
         Consumer<Entry> filter = entry -> {
             if (test.test(entry.ordinal())) {
@@ -130,7 +130,7 @@ final class Backlog {
         List<Entry> rest = page(next);
         List<Entry> stillNamed =
                 named.stream().filter(entry -> test.test(entry.ordinal())).toList();
-        return new Backlog(
+        return new UnreadHistory(
                 ledger,
                 tableId,
                 head,

@@ -8,7 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Guesses whether a table's next version will be loaded. If so, its commit writes the metadata file beside its other
  * files, and the load need not wait for one and for a log entry of its own.
  */
-final class Readers {
+final class LoadPredictor {
     /** The most files that one load can cause to be written in vain. */
     private static final int VERSIONS_PER_LOAD = 3;
 

@@ -4,7 +4,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** How far this node's store is behind what it knows to be committed. */
-public final class Backlog {
+public final class ApplyLag {
     /** The last few entries may change the members, which the store does not see. */
     private static final long FEW_ENTRIES = 10;
 
@@ -18,7 +18,7 @@ public final class Backlog {
     private final AtomicLong bytesSinceEmpty = new AtomicLong();
     private volatile LogId applied = new LogId();
 
-    public Backlog(Engine engine, Leadership leadership) {
+    public ApplyLag(Engine engine, Leadership leadership) {
         this.engine = engine;
         this.leadership = leadership;
     }

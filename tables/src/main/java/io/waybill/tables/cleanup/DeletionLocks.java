@@ -41,7 +41,7 @@ import java.util.stream.Stream;
  * <p>A mark holds the time until which its path may be deleted. If its deleter outlives that, or gets no answer,
  * the files are among the {@link UnfinishedDeletions}.
  */
-public record DeletionMarks(Ledger ledger) {
+public record DeletionLocks(Ledger ledger) {
     private static final long TIME_TO_START_MILLIS = Duration.ofMinutes(5).toMillis();
     /** What is left of it after the last start is for that deletion to reach storage. */
     private static final long LEASE_MILLIS = Duration.ofMinutes(30).toMillis();
@@ -127,7 +127,7 @@ public record DeletionMarks(Ledger ledger) {
      * @param work must ask again which tables name the files, delete only through its argument, and leave nothing running
      */
     public void during(Stream<String> paths, List<String> files, Warehouse warehouse, Consumer<Consumer<String>> work) {
-        List<Long> hashes = paths.map(DeletionMarks::hash).distinct().toList();
+        List<Long> hashes = paths.map(DeletionLocks::hash).distinct().toList();
         if (hashes.isEmpty()) {
             return;
         }
@@ -245,7 +245,7 @@ public record DeletionMarks(Ledger ledger) {
         Set<Long> inDoubt() {
             return failed.stream()
                     .flatMap(file -> Stream.of(file, Locations.directoryOf(file)))
-                    .map(DeletionMarks::hash)
+                    .map(DeletionLocks::hash)
                     .collect(Collectors.toSet());
         }
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The places in a table's queue, given out in order of arrival. A commit takes one before it holds any table. */
-final class Places {
+final class QueueSlots {
     private final Waits waits;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private int free;
@@ -16,7 +16,7 @@ final class Places {
 
     private record Waiter(CompletableFuture<Void> placed) {}
 
-    Places(int count, Waits waits) {
+    QueueSlots(int count, Waits waits) {
         this.free = count;
         this.waits = waits;
     }

@@ -8,8 +8,8 @@ import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.state.Ancestry;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Run;
+import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
-import io.waybill.tables.state.StreamMark;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,16 +22,16 @@ import org.jspecify.annotations.Nullable;
  * The marks that streaming sinks leave in their snapshots' summaries. A sink looks for its own last mark before it
  * commits, and relies on a conflict to make it look again, so a commit is never moved past a newer mark of its stream.
  */
-public final class StreamMarks {
+public final class SinkCheckpoints {
     private static final String FLINK_JOB = "flink.job-id";
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
     private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
     private static final String SPARK_EPOCH = "spark.sql.streaming.epochId";
-    private static final String KAFKA_OFFSETS = StreamMark.KAFKA_OFFSETS;
+    private static final String KAFKA_OFFSETS = SinkCheckpoint.KAFKA_OFFSETS;
     private static final int MAX_SNAPSHOTS_SEARCHED = 20_000;
 
-    private StreamMarks() {}
+    private SinkCheckpoints() {}
 
     public static boolean areIn(Map<String, String> summary) {
         return !positions(summary).isEmpty();
@@ -68,7 +68,7 @@ public final class StreamMarks {
      * The commit that a sink will find on its branch if a rollback has discarded its last, or null if there is none
      * since a time.
      */
-    public static Lineage.@Nullable Landed beforeRollback(Lineage table, StreamMark discarded, long sinceMillis) {
+    public static Lineage.@Nullable Landed beforeRollback(Lineage table, SinkCheckpoint discarded, long sinceMillis) {
         Long headId = table.headOf(discarded.branch());
         Lineage.Landed from = headId == null ? null : table.landed(headId);
         while (from != null && from.runStart() > discarded.serial()) {
@@ -100,7 +100,7 @@ public final class StreamMarks {
      */
     static void requireNew(Lineage table, @Nullable Long headId, Map<String, String> summary) {
         positions(summary).forEach((stream, position) -> {
-            StreamMark last = last(table, stream, summary);
+            SinkCheckpoint last = last(table, stream, summary);
             if (last != null
                     && (last.line() == 0 || stream.startsWith(KAFKA_OFFSETS))
                     && last.position().equals(position)
@@ -118,15 +118,16 @@ public final class StreamMarks {
     static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
         positions(summary).forEach((stream, position) -> {
             Ancestry.Place place = requireNonNull(table.landed(snapshotId)).place();
-            new StreamMark(stream, place.serial(), snapshotId, atMillis, position, branch, place.line()).record(table);
+            new SinkCheckpoint(stream, place.serial(), snapshotId, atMillis, position, branch, place.line())
+                    .record(table);
         });
     }
 
     /** The first storage format knew a Flink sink by its operator alone. */
-    private static @Nullable StreamMark last(Lineage table, String stream, Map<String, String> summary) {
-        StreamMark last = StreamMark.last(table, stream);
+    private static @Nullable SinkCheckpoint last(Lineage table, String stream, Map<String, String> summary) {
+        SinkCheckpoint last = SinkCheckpoint.last(table, stream);
         return last == null && stream.startsWith("flink ")
-                ? StreamMark.last(table, "flink " + summary.getOrDefault(FLINK_OPERATOR, summary.get(FLINK_JOB)))
+                ? SinkCheckpoint.last(table, "flink " + summary.getOrDefault(FLINK_OPERATOR, summary.get(FLINK_JOB)))
                 : last;
     }
 

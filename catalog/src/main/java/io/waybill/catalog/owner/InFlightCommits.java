@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** The commits that this node is working on, whose files may be about to become live. */
-final class Rivals {
+final class InFlightCommits {
     private final Ledger ledger;
     private final ConcurrentMap<TableIdentifier, Set<Commit>> byTable = new ConcurrentHashMap<>();
 
@@ -28,7 +28,7 @@ final class Rivals {
 
     private final Set<UUID> unread = ConcurrentHashMap.newKeySet();
 
-    Rivals(Ledger ledger) {
+    InFlightCommits(Ledger ledger) {
         this.ledger = ledger;
     }
 

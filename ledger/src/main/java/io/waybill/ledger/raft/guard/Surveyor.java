@@ -22,7 +22,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Surveys the voters, over and over, to find this node's cluster, to judge its disk and to set its ledger clock. */
-public final class Lookout {
+public final class Surveyor {
     private final RaftConfig config;
     private final DataDirectory directory;
     private final Network network;
@@ -34,7 +34,7 @@ public final class Lookout {
     private final KnownHosts hosts;
     private final StorageClock storageClock;
 
-    public Lookout(
+    public Surveyor(
             RaftConfig config,
             DataDirectory directory,
             Network network,
@@ -91,7 +91,7 @@ public final class Lookout {
             findCluster(everyone);
             return;
         }
-        List<Long> withData = clustersOf(everyone, Lookout::holdsData);
+        List<Long> withData = clustersOf(everyone, Surveyor::holdsData);
         if (engine.lastEntry().getIndex() == 0
                 && !guard.mayFollow()
                 && withData.size() == 1
@@ -167,7 +167,7 @@ public final class Lookout {
 
     private void refuseForeignData(Survey survey, Roster roster) {
         long foreign = survey.of(roster.voters()).stream()
-                .filter(Lookout::holdsData)
+                .filter(Surveyor::holdsData)
                 .filter(voter -> voter.cluster() != DataDirectory.NONE && voter.cluster() != directory.cluster())
                 .count();
         checkState(

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * others, nor one file those of its whole table. But a step that gives way undoes the queue behind it, so a transaction
  * stays for twice as long as those on its tables have lately needed.
  */
-final class Stay {
+final class QueueTimeout {
     private static final Duration SHORTEST = Duration.ofSeconds(2);
     private static final Duration LONGEST = Duration.ofSeconds(8);
     private static final Duration LATELY = Duration.ofSeconds(30);
@@ -53,7 +53,7 @@ final class Stay {
         }
     }
 
-    Stay(Warehouse warehouse, Waits waits, boolean isTransaction) {
+    QueueTimeout(Warehouse warehouse, Waits waits, boolean isTransaction) {
         this.warehouse = warehouse;
         this.waits = waits;
         this.isTransaction = isTransaction;
