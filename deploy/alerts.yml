@@ -62,6 +62,12 @@ groups:
         annotations:
           summary: The replicas' hashes differed. Follow "Damage" in the manual, then run `waybill cluster hash`.
 
+      - alert: WaybillInvariantBroken
+        expr: increase(waybill_invariants_broken_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} stopped a change because of a bug of its own. Report the error in its log."
+
       - alert: WaybillNotTakenOver
         expr: min by (job) (waybill_deletes_files) == 0
         for: 15m

@@ -58,7 +58,7 @@ public final class Refusal extends RuntimeException {
     public static <T> T ifInvalid(Supplier<T> work) {
         try {
             return work.get();
-        } catch (Refusal e) {
+        } catch (Refusal | Invariant.BrokenException e) {
             throw e;
         } catch (CommitFailedException e) {
             throw conflict(String.valueOf(e.getMessage()));

@@ -15,6 +15,7 @@ import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.store.Store;
+import io.waybill.tables.Invariant;
 import java.nio.file.Path;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -58,6 +59,9 @@ public record Gauges(
                 .register(to);
         FunctionCounter.builder("waybill.commits.rebased", catalog, Catalog::rebasedCommits)
                 .description("Commits that landed on a newer snapshot than their writers saw")
+                .register(to);
+        FunctionCounter.builder("waybill.invariants.broken", catalog, _ -> Invariant.brokenCount())
+                .description("Changes that the catalog stopped because it found a bug of its own")
                 .register(to);
         storage.bindTo(to);
         new JvmMemoryMetrics().bindTo(to);
