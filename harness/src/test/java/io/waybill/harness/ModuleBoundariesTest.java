@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.waybill.ledger.raft.MachineClock;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,8 @@ class ModuleBoundariesTest {
             resideInAnyPackage("io.vertx..", "io.netty.handler.codec.http..", "java.net.http..", "org.apache.hc..");
     private static final DescribedPredicate<JavaClass> RAFT = resideInAPackage("com.alipay..");
     private static final DescribedPredicate<JavaClass> ROCKSDB = resideInAPackage("org.rocksdb..");
+    private static final String SYSTEM_TIME =
+            "(java|com\\.google)\\..*\\.(nanoTime|currentTimeMillis|now|system\\w*|sleep\\w*|createStarted)\\(.*";
 
     @Test
     void theLedgerKnowsNeitherIcebergNorHttp() {
@@ -37,6 +40,18 @@ class ModuleBoundariesTest {
                 .resideOutsideOfPackage("io.waybill.ledger.raft..")
                 .should()
                 .dependOnClassesThat(RAFT)
+                .check(PRODUCT);
+    }
+
+    @Test
+    void theLedgerReadsTheTimeAndSleepsOnlyThroughItsMachineClock() {
+        noClasses()
+                .that(resideInAPackage("io.waybill.ledger..")
+                        .and(not(JavaClass.Predicates.belongToAnyOf(MachineClock.class))))
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "it is the system's time",
+                        access -> access.getTarget().getFullName().matches(SYSTEM_TIME)))
                 .check(PRODUCT);
     }
 

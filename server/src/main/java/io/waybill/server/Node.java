@@ -13,6 +13,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
@@ -38,7 +39,6 @@ import io.waybill.storage.Storage;
 import io.waybill.storage.WholeFileIO;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -83,7 +83,7 @@ public final class Node implements AutoCloseable {
         storage = openMountedStorage(config);
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
-                        .clock(seams.clock().withZone(ZoneOffset.UTC))
+                        .clock(MachineClock.withWall(seams.clock()))
                         .tls(security.tls())
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);

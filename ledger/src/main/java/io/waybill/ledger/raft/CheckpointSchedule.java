@@ -29,20 +29,21 @@ final class CheckpointSchedule {
     private final Map<Member, Long> seenLaggingAt = new HashMap<>();
     private List<Member> members = List.of();
     private long takenAtBytes;
-    private long takenAt = System.nanoTime();
+    private long takenAt;
 
     CheckpointSchedule(RaftConfig config, Engine engine, Network network, LongSupplier appliedBytes) {
         this.config = config;
         this.engine = engine;
         this.network = network;
         this.appliedBytes = appliedBytes;
+        this.takenAt = config.clock().nanoTime();
     }
 
     /** May wait for the other members. */
     void tend() {
         noteNewMembers();
         long bytes = appliedBytes.getAsLong() - takenAtBytes;
-        long age = System.nanoTime() - takenAt;
+        long age = config.clock().nanoTime() - takenAt;
         if (bytes < config.checkpointBytes() && age < INTERVAL.toNanos()) {
             return;
         }
@@ -59,7 +60,9 @@ final class CheckpointSchedule {
     private void noteNewMembers() {
         List<Member> now = engine.refreshRoster().all();
         if (!members.isEmpty()) {
-            now.stream().filter(it -> !members.contains(it)).forEach(it -> seenLaggingAt.put(it, System.nanoTime()));
+            now.stream()
+                    .filter(it -> !members.contains(it))
+                    .forEach(it -> seenLaggingAt.put(it, config.clock().nanoTime()));
         }
         members = now;
     }
@@ -71,12 +74,12 @@ final class CheckpointSchedule {
         }
         Survey.take(network, members).profiles().forEach((member, profile) -> {
             if (profile.lastEntry().getIndex() <= checkpoint) {
-                seenLaggingAt.put(member, System.nanoTime());
+                seenLaggingAt.put(member, config.clock().nanoTime());
             } else {
                 seenLaggingAt.remove(member);
             }
         });
-        seenLaggingAt.values().removeIf(seenAt -> System.nanoTime() - seenAt > SILENCE.toNanos());
+        seenLaggingAt.values().removeIf(seenAt -> config.clock().nanoTime() - seenAt > SILENCE.toNanos());
         return !seenLaggingAt.isEmpty();
     }
 }

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.engine.Engine;
@@ -50,12 +49,12 @@ final class EarlyKeys {
         this.now = now;
     }
 
-    /** Has a restored store refuse the early keys of every node that has used this mark store. */
-    static void expireIn(Store restored, MarkStore marks) {
-        Uninterruptibles.sleepUninterruptibly(TOLERANCE);
+    /** Has a restored store refuse the early keys of every node that has used its mark store. */
+    static void expireIn(Store restored, RaftConfig config) {
+        config.clock().sleep(TOLERANCE);
         Known all = new Known();
         try {
-            for (MarkStore location : marks.locations()) {
+            for (MarkStore location : config.marks().locations()) {
                 location.list(FOLDER).forEach(name -> all.add(location.read(name)));
             }
         } catch (RuntimeException e) {

@@ -1,7 +1,6 @@
 package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.Comparator.comparing;
 
 import io.waybill.ledger.Packer;
@@ -117,12 +116,13 @@ public final class Membership {
                 return;
             }
             if (profile != null && profile.ready()) {
-                checkArgument(System.nanoTime() - deadline < 0, "Node %s cannot write its mark to storage", member);
+                checkArgument(
+                        config.clock().nanoTime() - deadline < 0, "Node %s cannot write its mark to storage", member);
             } else if (profile != null && profile.term() > 0 && leadership.leaderInTouch() != null) {
                 deadline = deadline();
             }
-            checkArgument(System.nanoTime() - deadline < 0, "Node %s is not running as a member", member);
-            sleepUninterruptibly(PAUSE.multipliedBy(5));
+            checkArgument(config.clock().nanoTime() - deadline < 0, "Node %s is not running as a member", member);
+            config.clock().sleep(PAUSE.multipliedBy(5));
         }
     }
 
@@ -157,18 +157,18 @@ public final class Membership {
         }
     }
 
-    static boolean happensWithin(Duration limit, BooleanSupplier done) {
-        long start = System.nanoTime();
+    boolean happensWithin(Duration limit, BooleanSupplier done) {
+        long start = config.clock().nanoTime();
         while (!done.getAsBoolean()) {
-            if (System.nanoTime() - start > limit.toNanos()) {
+            if (config.clock().nanoTime() - start > limit.toNanos()) {
                 return false;
             }
-            sleepUninterruptibly(PAUSE);
+            config.clock().sleep(PAUSE);
         }
         return true;
     }
 
     private long deadline() {
-        return System.nanoTime() + config.patience().toNanos();
+        return config.clock().nanoTime() + config.patience().toNanos();
     }
 }

@@ -3,7 +3,6 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +18,7 @@ public final class RaftConfig {
     private final List<Member> founders;
     private final Path directory;
     private final MarkStore marks;
-    private Clock clock = Clock.systemUTC();
+    private MachineClock clock = MachineClock.system();
     private Predicate<String> mayReach = _ -> true;
     private Consumer<String> onHalt = _ -> {};
     private Duration electionTimeout = Duration.ofMillis(450);
@@ -49,8 +48,8 @@ public final class RaftConfig {
         this.marks = marks;
     }
 
-    /** This node's wall clock, which is one witness of the ledger's time. */
-    public RaftConfig clock(Clock value) {
+    /** This node's clocks. Its wall clock is one witness of the ledger's time. */
+    public RaftConfig clock(MachineClock value) {
         clock = value;
         return this;
     }
@@ -136,7 +135,7 @@ public final class RaftConfig {
         return marks;
     }
 
-    public Clock clock() {
+    public MachineClock clock() {
         return clock;
     }
 

@@ -78,9 +78,9 @@ final class Replication implements AutoCloseable {
     final NetworkMessenger messenger;
     private final Engine engine;
     private final Leadership leadership;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final ForkAlarm forkAlarm;
-    final LedgerClock clock = new LedgerClock(System::nanoTime);
+    final LedgerClock clock;
     private final StandstillWatch standstills;
     private final Sequencer sequencer;
     private final Applier applier;
@@ -99,35 +99,39 @@ final class Replication implements AutoCloseable {
     private Replication(RaftConfig config, DataDirectory directory, Security security) {
         this.config = config;
         this.directory = directory;
+        clock = new LedgerClock(config.clock()::nanoTime);
         store = Store.open(directory.store());
         hadThisFormat = store.hasThisFormat();
         timeAtStart = store.timeMillis();
         network = new Network(config, security, directory::cluster);
         engine = new Engine(config);
         leadership = new Leadership(config);
-        settings = new EngineSettings(new OfferCheck(leadership, this::halt), this::halt);
-        backlog = new ApplyLag(engine, leadership);
+        settings = new EngineSettings(config.clock(), new OfferCheck(leadership, this::halt), this::halt);
+        applyLag = new ApplyLag(engine, leadership);
         forkAlarm = new ForkAlarm(engine, leadership, store.appliedIndex(), directory.raft(), this::halt);
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
         fence = new TakeoverFence(config, directory::cluster, this::halt);
-        marking = new Marking(engine, network, guard, marks, fence::requireNotReplaced);
+        marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
         standstills = new StandstillWatch(store, engine, clock, config);
-        sequencer = new Sequencer(config.self(), engine, network, leadership, clock, backlog, marking, standstills);
+        sequencer = new Sequencer(config, engine, network, leadership, clock, applyLag, marking, standstills);
         proposer = new Proposer(
-                sequencer::send, config.patience(), step -> new Pacer(network.thread(Lane.LOG), step)::request);
-        readIndex = new ReadIndex(config.self(), engine, network, guard, leadership, backlog);
+                sequencer::send,
+                config.clock(),
+                config.patience(),
+                step -> new Pacer(network.thread(Lane.LOG), step)::request);
+        readIndex = new ReadIndex(config.self(), engine, network, guard, leadership, applyLag);
         reads = new Reads(
-                config, engine, readIndex, leadership, backlog, fence::allowsReads, network.thread(Lane.CONTROL));
+                config, engine, readIndex, leadership, applyLag, fence::allowsReads, network.thread(Lane.CONTROL));
 
         digests = new Digests(store, network, config.patience());
-        applier = new Applier(store, sequencer, proposer, reads, digests, backlog);
-        elections = new Elections(config.self(), engine, network, guard, leadership, backlog);
+        applier = new Applier(store, sequencer, proposer, reads, digests, applyLag);
+        elections = new Elections(config.self(), engine, network, guard, leadership, applyLag);
         messenger = new NetworkMessenger(
                 engine, network, new Dispatcher(config, directory::cluster, elections::leaderGone));
         membership = new Membership(config, engine, network, leadership);
         earlyKeys = new EarlyKeys(
-                config, () -> clock.isSet() ? clock.now() : config.clock().millis());
+                config, () -> clock.isSet() ? clock.now() : config.clock().wallMillis());
         checkups = new Checkups(config, engine, proposer, digests, this::halt);
         termEnds = new TermEnds(config.marks(), directory, engine);
         repair = new Repair(config, directory, security);
@@ -154,7 +158,7 @@ final class Replication implements AutoCloseable {
                 engine.roster(),
                 leadership.term(),
                 engine.commitIndex(),
-                backlog.applied().getIndex(),
+                applyLag.applied().getIndex(),
                 proposer.pending(),
                 problemWithReads());
     }
@@ -204,7 +208,7 @@ final class Replication implements AutoCloseable {
 
     private void beginRestoredLog(Checkpoints checkpoints) {
         if (store.restoredAtMillis() != 0) {
-            EarlyKeys.expireIn(store, config.marks());
+            EarlyKeys.expireIn(store, config);
         }
         try {
             Path draft = Files.createTempDirectory(config.directory(), "raft-");
@@ -228,26 +232,26 @@ final class Replication implements AutoCloseable {
         }
         store.raiseFormat();
         KnownHosts hosts = new KnownHosts(config, engine, marks);
-        Surveyor lookout = new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, hosts);
-        Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, backlog);
+        Surveyor surveyor = new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, hosts);
+        Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, applyLag);
         Dispatcher dispatcher = messenger.dispatcher();
-        new RaftAnswers(engine, guard, leadership, elections, backlog, forkAlarm, this::halt).serve(dispatcher);
+        new RaftAnswers(engine, guard, leadership, elections, applyLag, forkAlarm, this::halt).serve(dispatcher);
         new Installs(engine, network, guard, forkAlarm).serve(dispatcher);
-        new RosterChanges(engine, network).serve(dispatcher);
+        new RosterChanges(engine, network, membership).serve(dispatcher);
         elections.serve(dispatcher);
         marking.serve(dispatcher);
         sequencer.serve(dispatcher);
         readIndex.serve(dispatcher);
         digests.serve(dispatcher);
 
-        lookout.serve(dispatcher, () -> problem() == null);
+        surveyor.serve(dispatcher, () -> problem() == null);
         network.listen(dispatcher, hosts);
         started = true;
-        every(Duration.ofMillis(100), lookout::look);
+        every(Duration.ofMillis(100), surveyor::look);
         every(Duration.ofMillis(100), upkeep::tend);
         every(Duration.ofMillis(100), new CheckpointSchedule(config, engine, network, applier::commandBytes)::tend);
         every(Duration.ofMillis(200), () -> {
-            termEnds.note(backlog.applied());
+            termEnds.note(applyLag.applied());
             marks.publish(engine.roster().all());
         });
         every(Duration.ofMillis(200), () -> checkups.tend(store.timeMillis(), leadership.termLed() != 0));
@@ -294,7 +298,7 @@ final class Replication implements AutoCloseable {
             return guard.doubt();
         } else if (leadership.leaderInTouch() == null) {
             return "It is not in touch with a leader";
-        } else if (backlog.isLong() || (store.restoredAtMillis() != 0 && store.appliedIndex() == 0)) {
+        } else if (applyLag.isLong() || (store.restoredAtMillis() != 0 && store.appliedIndex() == 0)) {
             return "It is catching up";
         }
         return null;

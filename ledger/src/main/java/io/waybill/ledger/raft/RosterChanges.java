@@ -36,11 +36,13 @@ final class RosterChanges {
     private final Engine engine;
     private final NodeImpl node;
     private final Network network;
+    private final Membership membership;
 
-    RosterChanges(Engine engine, Network network) {
+    RosterChanges(Engine engine, Network network, Membership membership) {
         this.engine = engine;
         this.node = engine.node();
         this.network = network;
+        this.membership = membership;
     }
 
     void serve(Dispatcher dispatcher) {
@@ -110,7 +112,7 @@ final class RosterChanges {
 
     /** For a moment after an election, every node is catching up. */
     private boolean areSoon(Predicate<Profile> fit, List<Member> members, int least) {
-        return Membership.happensWithin(SETTLING, () -> count(fit, members) >= least);
+        return membership.happensWithin(SETTLING, () -> count(fit, members) >= least);
     }
 
     private long count(Predicate<Profile> fit, List<Member> members) {

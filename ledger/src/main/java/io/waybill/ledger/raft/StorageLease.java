@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.ledger.raft.engine.Engine;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +21,15 @@ final class StorageLease {
     /** By both clocks, since the monotonic one stands still while a machine is suspended. */
     private record Moment(long nanos, long wallMillis) {}
 
-    private final InstantSource wall;
+    private final MachineClock clock;
     private final BooleanSupplier question;
     private CompletableFuture<?> renewing = completedFuture(null);
     private @Nullable Moment askedAt;
     private volatile @Nullable Moment confirmedAsOf;
 
     /** @param question asks storage whether this cluster may go on, and throws if it does not answer */
-    StorageLease(InstantSource wall, BooleanSupplier question) {
-        this.wall = wall;
+    StorageLease(MachineClock clock, BooleanSupplier question) {
+        this.clock = clock;
         this.question = question;
     }
 
@@ -67,12 +66,12 @@ final class StorageLease {
     }
 
     private Moment now() {
-        return new Moment(System.nanoTime(), wall.millis());
+        return new Moment(clock.nanoTime(), clock.wallMillis());
     }
 
     private boolean isWithin(Duration age, @Nullable Moment then) {
         return then != null
-                && System.nanoTime() - then.nanos < age.toNanos()
-                && wall.millis() - then.wallMillis < age.toMillis();
+                && clock.nanoTime() - then.nanos < age.toNanos()
+                && clock.wallMillis() - then.wallMillis < age.toMillis();
     }
 }

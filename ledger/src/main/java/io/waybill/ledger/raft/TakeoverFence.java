@@ -9,7 +9,6 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
@@ -48,6 +47,7 @@ final class TakeoverFence {
     }
 
     private final MarkStore storage;
+    private final MachineClock clock;
     private final Duration readsLast;
     private final StorageLease lease;
     private final LongSupplier cluster;
@@ -59,9 +59,10 @@ final class TakeoverFence {
 
     TakeoverFence(RaftConfig config, LongSupplier cluster, Consumer<String> halt) {
         this.storage = config.marks();
+        this.clock = config.clock();
         this.readsLast = config.storageLease();
         // A takeover leaves its notice where the cluster leaves its marks, so no further location can speak for that.
-        this.lease = new StorageLease(config.clock(), () -> !isReplacedIn(storage));
+        this.lease = new StorageLease(clock, () -> !isReplacedIn(storage));
         this.cluster = cluster;
         this.halt = halt;
     }
@@ -104,7 +105,7 @@ final class TakeoverFence {
         if (before.isEmpty()) {
             return;
         }
-        Uninterruptibles.sleepUninterruptibly(SIGN_OF_LIFE_WAIT);
+        clock.sleep(SIGN_OF_LIFE_WAIT);
         Multimap<String, ByteBuffer> moved = readOthersMarks();
         before.forEach(moved::remove);
         checkArgument(
@@ -134,7 +135,7 @@ final class TakeoverFence {
             state = State.OPEN;
         }
         // After this, none of them commits or reads without hearing of it.
-        Uninterruptibles.sleepUninterruptibly(replacing ? Comparators.max(readsLast, CHANGES_LAST) : CHANGES_LAST);
+        clock.sleep(replacing ? Comparators.max(readsLast, CHANGES_LAST) : CHANGES_LAST);
     }
 
     /** While a location does not answer, the last word stands, unless another has worse news. */

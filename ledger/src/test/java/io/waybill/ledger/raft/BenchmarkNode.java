@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +53,7 @@ final class BenchmarkNode {
         InstantSource wall = () -> Instant.now().plusMillis(agedMillis);
         RaftLedger ledger =
                 RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
-                        .clock(wall.withZone(ZoneOffset.UTC))
+                        .clock(MachineClock.withWall(wall))
                         .mayReach(id -> !unreachable.equals("all") && !unreachable.equals(id)));
         TestCluster.await().forever().until(() -> ledger.status().ready());
         ledger.sync().join();

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -114,7 +113,7 @@ class ForeignMarksTest {
         Member self = new Member("n1", "127.0.0.1", 1, 2);
         InstantSource wall = () -> Instant.now().plus(suspended);
         RaftConfig config = new RaftConfig(self, List.of(self), Path.of("unused"), marks)
-                .clock(wall.withZone(ZoneOffset.UTC))
+                .clock(MachineClock.withWall(wall))
                 .storageLease(Duration.ofSeconds(3));
         return new TakeoverFence(config, () -> cluster, halt);
     }

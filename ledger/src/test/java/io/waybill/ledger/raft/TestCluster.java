@@ -15,11 +15,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -151,9 +149,8 @@ public final class TestCluster implements AutoCloseable {
 
     RaftConfig config(String id) {
         InstantSource wall = () -> Instant.now().plus(clockOffsets.getOrDefault(id, Duration.ZERO));
-        Clock clock = wall.withZone(ZoneOffset.UTC);
         return tuning.apply(new RaftConfig(member(id), founders, directory(id), marks)
-                .clock(clock)
+                .clock(MachineClock.withWall(wall))
                 .patience(Duration.ofSeconds(30))
                 .mayReach(peer -> !blocked.contains(List.of(id, peer)))
                 .onHalt(reason -> halts.put(id, reason)));

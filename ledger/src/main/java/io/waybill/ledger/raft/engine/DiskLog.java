@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.alipay.sofa.jraft.util.StorageOptionsFactory;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.raft.LogSyncs;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.store.BackgroundWrites;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -60,12 +61,14 @@ final class DiskLog extends RocksDBLogStorage {
     private final Map<Long, LogEntry> tail = new ConcurrentHashMap<>();
 
     private final Deque<LogEntry> tailInOrder = new ArrayDeque<>();
+    private final MachineClock clock;
     private final LogSyncs syncs;
     private final Consumer<String> halt;
     private long tailBytes;
 
-    DiskLog(String path, RaftOptions options, LogSyncs syncs, Consumer<String> halt) {
+    DiskLog(String path, RaftOptions options, MachineClock clock, LogSyncs syncs, Consumer<String> halt) {
         super(path, options);
+        this.clock = clock;
         this.syncs = syncs;
         this.halt = halt;
     }
@@ -108,9 +111,9 @@ final class DiskLog extends RocksDBLogStorage {
 
     @Override
     public int appendEntries(List<LogEntry> entries) {
-        long start = System.nanoTime();
+        long start = clock.nanoTime();
         int appended = super.appendEntries(entries);
-        syncs.add(System.nanoTime() - start);
+        syncs.add(clock.nanoTime() - start);
         if (appended < entries.size()) {
             askWhyWritesFail();
         }

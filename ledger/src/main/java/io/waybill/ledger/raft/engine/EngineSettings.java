@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;
 import com.alipay.sofa.jraft.util.timer.DefaultTimer;
 import com.alipay.sofa.jraft.util.timer.Timer;
 import io.waybill.ledger.raft.LogSyncs;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.store.OwnerOnly;
 import java.nio.file.Path;
@@ -30,10 +31,12 @@ public final class EngineSettings extends DefaultJRaftServiceFactory {
 
     public final LogSyncs syncs = new LogSyncs();
 
+    private final MachineClock clock;
     private final OfferCheck offerCheck;
     private final Consumer<String> halt;
 
-    public EngineSettings(OfferCheck offerCheck, Consumer<String> halt) {
+    public EngineSettings(MachineClock clock, OfferCheck offerCheck, Consumer<String> halt) {
+        this.clock = clock;
         this.halt = halt;
         this.offerCheck = offerCheck;
     }
@@ -84,6 +87,6 @@ public final class EngineSettings extends DefaultJRaftServiceFactory {
 
     @Override
     public LogStorage createLogStorage(String uri, RaftOptions options) {
-        return new DiskLog(uri, options, syncs, halt);
+        return new DiskLog(uri, options, clock, syncs, halt);
     }
 }

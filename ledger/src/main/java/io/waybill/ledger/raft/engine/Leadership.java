@@ -28,7 +28,7 @@ public final class Leadership {
             begin(theirs);
         }
         if (term == term()) {
-            heardAt = System.nanoTime();
+            heardAt = config.clock().nanoTime();
             leaderCommitIndex = commitIndex;
         }
     }
@@ -42,7 +42,7 @@ public final class Leadership {
 
     public synchronized void stopLeading() {
         leading = false;
-        heardAt = System.nanoTime() - 2 * config.electionTimeout().toNanos();
+        heardAt = config.clock().nanoTime() - 2 * config.electionTimeout().toNanos();
     }
 
     /** The latest term that is known to have had a leader, or 0. */
@@ -67,7 +67,8 @@ public final class Leadership {
     @Nullable
     public Member leaderInTouch() {
         boolean inTouch = leading
-                || System.nanoTime() - heardAt < 2 * config.electionTimeout().toNanos();
+                || config.clock().nanoTime() - heardAt
+                        < 2 * config.electionTimeout().toNanos();
         return inTouch ? leaderOf(term()) : null;
     }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.store.Commands;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
@@ -54,6 +55,7 @@ public final class Proposer {
 
     private final long session = new SecureRandom().nextLong();
     private final Courier courier;
+    private final MachineClock clock;
     private final Duration patience;
     private final IntConsumer launches;
     private final Deque<Proposal> waiting = new ArrayDeque<>();
@@ -64,9 +66,10 @@ public final class Proposer {
     private @Nullable String closed;
 
     /** @param pace makes what is told of waiting commands, and then runs the step that it is given */
-    public Proposer(Courier courier, Duration patience, Function<Runnable, IntConsumer> pace) {
+    public Proposer(Courier courier, MachineClock clock, Duration patience, Function<Runnable, IntConsumer> pace) {
         this.launches = pace.apply(this::launch);
         this.courier = courier;
+        this.clock = clock;
         this.patience = patience;
     }
 
@@ -75,7 +78,7 @@ public final class Proposer {
             return CompletableFuture.failedFuture(
                     new UnavailableException(closed != null ? closed : "Too many commands are waiting for the log"));
         }
-        Proposal proposal = new Proposal(command, System.nanoTime() + patience.toNanos(), new CompletableFuture<>());
+        Proposal proposal = new Proposal(command, clock.nanoTime() + patience.toNanos(), new CompletableFuture<>());
         waiting.add(proposal);
         waitingBytes += command.length;
         launches.accept(1);
@@ -111,7 +114,7 @@ public final class Proposer {
 
     /** Resends what may have been lost, and fails what has waited too long. */
     public synchronized void pulse() {
-        long now = System.nanoTime();
+        long now = clock.nanoTime();
         String late = "No majority of the nodes decided within " + patience.toSeconds() + " s";
         while (!waiting.isEmpty() && now - waiting.getFirst().deadline > 0) {
             fail(take(), late);
@@ -171,7 +174,7 @@ public final class Proposer {
     }
 
     private void send(Flight flight) {
-        flight.resendAt = System.nanoTime() + RESEND_NANOS + flight.parcel.bytes() * RESEND_NANOS_PER_BYTE;
+        flight.resendAt = clock.nanoTime() + RESEND_NANOS + flight.parcel.bytes() * RESEND_NANOS_PER_BYTE;
         courier.send(term, flight.parcel);
     }
 

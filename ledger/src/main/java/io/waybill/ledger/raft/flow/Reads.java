@@ -27,9 +27,9 @@ public final class Reads {
     private static final long UNKNOWN = Long.MAX_VALUE;
 
     /** Readers who arrived together. */
-    private static final class Group {
+    private final class Group {
         final CompletableFuture<Void> current = new CompletableFuture<>();
-        final long startedAt = System.nanoTime();
+        final long startedAt = config.clock().nanoTime();
         long index = UNKNOWN;
     }
 
@@ -83,7 +83,7 @@ public final class Reads {
         synchronized (this) {
             joinable = null;
             while (!groups.isEmpty()
-                    && System.nanoTime() - groups.getFirst().startedAt
+                    && config.clock().nanoTime() - groups.getFirst().startedAt
                             > config.patience().toNanos()) {
                 Group late = groups.remove();
                 boolean behind = late.index != UNKNOWN || (backlog.isLong() && leadership.leaderInTouch() != null);

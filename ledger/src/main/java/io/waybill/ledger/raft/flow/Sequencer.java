@@ -11,7 +11,9 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.CommitGate;
 import io.waybill.ledger.raft.engine.Engine;
@@ -34,11 +36,12 @@ public final class Sequencer {
     private static final int ROUND_BYTES = 1 << 20;
 
     private final Member self;
+    private final MachineClock machine;
     private final Engine engine;
     private final Network network;
     private final Leadership leadership;
     private final LedgerClock clock;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final Marking marking;
     private final StandstillWatch standstills;
     private final Map<Long, RangeSet<Long>> takenBySession = new HashMap<>();
@@ -49,20 +52,21 @@ public final class Sequencer {
     private long appendedAt;
 
     public Sequencer(
-            Member self,
+            RaftConfig config,
             Engine engine,
             Network network,
             Leadership leadership,
             LedgerClock clock,
-            ApplyLag backlog,
+            ApplyLag applyLag,
             Marking marking,
             StandstillWatch standstills) {
-        this.self = self;
+        this.self = config.self();
+        this.machine = config.clock();
         this.engine = engine;
         this.network = network;
         this.leadership = leadership;
         this.clock = clock;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
         this.marking = marking;
         this.standstills = standstills;
         this.rounds = new Pacer(network.thread(Topic.Lane.LOG), this::appendGathered);
@@ -91,7 +95,7 @@ public final class Sequencer {
     /** Opens a term with a tick, which every node waits for, and ticks whenever the log is idle so that time moves. */
     public synchronized void pulse() {
         long led = leadership.termLed();
-        boolean idle = System.nanoTime() - appendedAt > TICK_NANOS && !marking.isStalled();
+        boolean idle = machine.nanoTime() - appendedAt > TICK_NANOS && !marking.isStalled();
         if (led != 0 && clock.isSet() && (led != term || idle)) {
             if (led != term) {
                 term = led;
@@ -129,7 +133,7 @@ public final class Sequencer {
         if (toTerm != term
                 || toTerm != leadership.termLed()
                 || marking.isStalled()
-                || !backlog.hasRoomFor(parcel.bytes())) {
+                || !applyLag.hasRoomFor(parcel.bytes())) {
             return;
         }
         RangeSet<Long> taken = takenBySession.computeIfAbsent(parcel.session(), _ -> TreeRangeSet.create());
@@ -152,7 +156,7 @@ public final class Sequencer {
 
     private void append(List<Parcel> parcels) {
         long inTerm = term;
-        appendedAt = System.nanoTime();
+        appendedAt = machine.nanoTime();
         // JRaft runs this only if the round is refused or the term ends.
         Closure undo = parcels.isEmpty() ? _ -> {} : (CommitGate.OfCommands) _ -> forget(inTerm, parcels);
         long now = clock.now();

@@ -52,7 +52,7 @@ public final class StandstillWatch {
         this.store = store;
         this.engine = engine;
         this.clock = clock;
-        this.wallMillis = config.clock()::millis;
+        this.wallMillis = config.clock()::wallMillis;
         this.file = config.directory().resolve("on-time");
         this.current = new Current(Math.min(savedIndex(), store.appliedIndex()), store.timeMillis());
     }

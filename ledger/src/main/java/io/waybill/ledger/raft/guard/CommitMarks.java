@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.engine.Engine;
 import java.util.Comparator;
@@ -34,17 +35,20 @@ final class CommitMarks {
     private static final int DELETERS = 8;
 
     private final MarkStore storage;
+    private final MachineClock clock;
     private final Supplier<String> owner;
     private final Semaphore sendings = new Semaphore(MAX_UNANSWERED);
     private final AtomicBoolean untidy = new AtomicBoolean();
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private CompletableFuture<?> tidying = CompletableFuture.completedFuture(null);
-    private volatile long tidyAt = System.nanoTime();
+    private volatile long tidyAt;
 
     /** @param owner gives the cluster and the node, as a path */
-    CommitMarks(MarkStore storage, Supplier<String> owner) {
+    CommitMarks(MarkStore storage, MachineClock clock, Supplier<String> owner) {
         this.storage = storage;
+        this.clock = clock;
         this.owner = owner;
+        this.tidyAt = clock.nanoTime();
     }
 
     /** The entries that a location has marks of, for a cluster or one of its nodes. */
@@ -75,7 +79,7 @@ final class CommitMarks {
 
     /** Starts to delete all but the highest, if that is due. One thread calls this. */
     void tidySoon() {
-        if (tidying.isDone() && System.nanoTime() - tidyAt >= 0 && untidy.getAndSet(false)) {
+        if (tidying.isDone() && clock.nanoTime() - tidyAt >= 0 && untidy.getAndSet(false)) {
             tidying = CompletableFuture.runAsync(this::tidy, Engine.THREADS);
         }
     }
@@ -104,11 +108,11 @@ final class CommitMarks {
                     .map(some -> CompletableFuture.runAsync(() -> some.forEach(storage::delete), Engine.THREADS))
                     .toList()
                     .forEach(CompletableFuture::join);
-            tidyAt = System.nanoTime() + SECONDS.toNanos(1);
+            tidyAt = clock.nanoTime() + SECONDS.toNanos(1);
         } catch (RuntimeException e) {
             complain("delete", e);
             untidy.set(true);
-            tidyAt = System.nanoTime() + MINUTES.toNanos(1);
+            tidyAt = clock.nanoTime() + MINUTES.toNanos(1);
         }
     }
 

@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.engine.CommitGate;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.LogIds;
@@ -28,6 +29,7 @@ public final class Marking {
     private static final long RETRY_MILLIS = 100;
     private static final long STALL_NANOS = MILLISECONDS.toNanos(2000);
 
+    private final MachineClock clock;
     private final Engine engine;
     private final Network network;
     private final DiskGuard guard;
@@ -40,7 +42,8 @@ public final class Marking {
     private volatile boolean stalled;
 
     /** @param fence throws if this cluster may have been replaced */
-    public Marking(Engine engine, Network network, DiskGuard guard, Marks marks, Runnable fence) {
+    public Marking(MachineClock clock, Engine engine, Network network, DiskGuard guard, Marks marks, Runnable fence) {
+        this.clock = clock;
         this.engine = engine;
         this.network = network;
         this.guard = guard;
@@ -66,11 +69,11 @@ public final class Marking {
         long first = engine.gate().firstWaiting();
         if (first == 0 || first != firstWaiting) {
             firstWaiting = first;
-            waitingSince = System.nanoTime();
+            waitingSince = clock.nanoTime();
         } else {
             ask();
         }
-        stalled = System.nanoTime() - waitingSince > STALL_NANOS;
+        stalled = clock.nanoTime() - waitingSince > STALL_NANOS;
         if (stalled && complaints.tryAcquire()) {
             LOG.warn("Commits wait: no majority of the voters has written its mark to storage");
         }

@@ -55,7 +55,7 @@ public final class Marks {
     private final RateLimiter rewrites = RateLimiter.create(1.0 / 10);
     private final AtomicBoolean urgent = new AtomicBoolean();
     private long idleCalls;
-    private volatile long storedAt = System.nanoTime() - LATELY.toNanos();
+    private volatile long storedAt;
     private final Lock writing = new ReentrantLock();
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
@@ -73,7 +73,8 @@ public final class Marks {
     public Marks(RaftConfig config, DataDirectory directory) {
         this.config = config;
         this.directory = directory;
-        this.commitMarks = new CommitMarks(config.marks(), this::progressName);
+        this.storedAt = config.clock().nanoTime() - LATELY.toNanos();
+        this.commitMarks = new CommitMarks(config.marks(), config.clock(), this::progressName);
     }
 
     LogId own() {
@@ -140,7 +141,7 @@ public final class Marks {
 
     /** Whether storage has lately taken a mark of this node. */
     boolean areStored() {
-        return System.nanoTime() - storedAt < LATELY.toNanos();
+        return config.clock().nanoTime() - storedAt < LATELY.toNanos();
     }
 
     /** Writes at every call while commands are applied, and otherwise at every fifth. */
@@ -148,7 +149,7 @@ public final class Marks {
         commitMarks.tidySoon();
         if ((urgent.getAndSet(false) || ++idleCalls % 5 == 0 || !areStored()) && own().getIndex() > 0) {
             if (save(present)) {
-                storedAt = System.nanoTime();
+                storedAt = config.clock().nanoTime();
             }
         }
     }
@@ -160,7 +161,7 @@ public final class Marks {
         if (!(config.marks().canList() ? commitMarks.write(entry, pack(entry, LogIds::write)) : save(present))) {
             throw new UnavailableException("Cannot write the mark to storage");
         }
-        storedAt = System.nanoTime();
+        storedAt = config.clock().nanoTime();
     }
 
     /** One at a time, so that a lower mark does not overtake a higher. */

@@ -5,7 +5,6 @@ import static io.waybill.ledger.raft.engine.LogIds.reaches;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.util.Utils;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.Member;
@@ -104,7 +103,7 @@ public record Repair(RaftConfig config, DataDirectory directory, Security securi
             for (int i = 0; i < SURVEYS; i++) {
                 Set<Member> others = new HashSet<>(voters.get());
                 others.remove(config.self());
-                Uninterruptibles.sleepUninterruptibly(SURVEY_PAUSE);
+                config.clock().sleep(SURVEY_PAUSE);
                 if (canGoOn(Survey.take(network, others), others, endOfLog)) {
                     LOG.warn("Copying from the other nodes. The damaged data is now in {}", directory.setAside());
                     return true;

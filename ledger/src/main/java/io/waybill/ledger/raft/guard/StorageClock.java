@@ -18,22 +18,24 @@ final class StorageClock {
 
     private final RaftConfig config;
     private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
-    private long askedAt = System.nanoTime() - REFRESH_NANOS;
+    private long askedAt;
     private @Nullable Long wantedSince;
     private volatile @Nullable Stamp last;
 
     StorageClock(RaftConfig config) {
         this.config = config;
+        this.askedAt = config.clock().nanoTime() - REFRESH_NANOS;
     }
 
     /** Asks storage if that is due. Returns whether it has answered lately, or has had long enough to. */
     boolean consult() {
-        long now = System.nanoTime();
+        long now = config.clock().nanoTime();
         if (asking.isDone() && now - askedAt >= REFRESH_NANOS) {
             askedAt = now;
             asking = CompletableFuture.runAsync(
                     () -> last = new Stamp(
-                            config.marks().stamp("clocks/" + config.self().id()), System.nanoTime()),
+                            config.marks().stamp("clocks/" + config.self().id()),
+                            config.clock().nanoTime()),
                     Engine.THREADS);
         }
         if (recent() != null) {
@@ -55,11 +57,12 @@ final class StorageClock {
         Stamp stamp = recent();
         return stamp == null || stamp.millis.isEmpty()
                 ? OptionalLong.empty()
-                : OptionalLong.of(stamp.millis.getAsLong() + NANOSECONDS.toMillis(System.nanoTime() - stamp.atNanos));
+                : OptionalLong.of(stamp.millis.getAsLong()
+                        + NANOSECONDS.toMillis(config.clock().nanoTime() - stamp.atNanos));
     }
 
     private @Nullable Stamp recent() {
         Stamp stamp = last;
-        return stamp != null && System.nanoTime() - stamp.atNanos < PATIENCE_NANOS ? stamp : null;
+        return stamp != null && config.clock().nanoTime() - stamp.atNanos < PATIENCE_NANOS ? stamp : null;
     }
 }

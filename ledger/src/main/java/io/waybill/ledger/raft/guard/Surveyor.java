@@ -67,7 +67,7 @@ public final class Surveyor {
                     leadership.termLed(),
                     marks.own(),
                     marks.of(asker),
-                    config.clock().millis(),
+                    config.clock().wallMillis(),
                     clock.isSet() ? clock.now() : 0,
                     clock.isConfirmed(),
                     engine.roster().voters(),

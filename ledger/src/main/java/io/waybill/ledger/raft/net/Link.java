@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.MachineClock;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,14 +31,17 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     private static final int MAX_QUIET_CHECKS = 10;
 
     private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
+    private final MachineClock clock;
     private final ScheduledExecutorService thread;
     private final ChannelFuture connection;
-    private volatile long heardAt = System.nanoTime();
+    private volatile long heardAt;
     private int quietChecks;
     private volatile String failure = "The connection closed";
 
-    Link(ScheduledExecutorService thread, Function<ChannelHandler, ChannelFuture> connect) {
+    Link(MachineClock clock, ScheduledExecutorService thread, Function<ChannelHandler, ChannelFuture> connect) {
+        this.clock = clock;
         this.thread = thread;
+        heardAt = clock.nanoTime();
         connection = connect.apply(this);
         connection.addListener(_ -> {
             if (connection.isSuccess()) {
@@ -101,7 +105,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     }
 
     long silentNanos() {
-        return System.nanoTime() - heardAt;
+        return clock.nanoTime() - heardAt;
     }
 
     boolean isClosed() {
@@ -118,7 +122,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-        heardAt = System.nanoTime();
+        heardAt = clock.nanoTime();
         CompletableFuture<byte[]> reply = calls.get(frame.call());
         if (reply == null) {
             return;

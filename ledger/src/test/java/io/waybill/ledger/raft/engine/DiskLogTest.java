@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.impl.RocksDBLogStorage;
 import com.google.common.io.MoreFiles;
 import io.waybill.ledger.raft.LogSyncs;
+import io.waybill.ledger.raft.MachineClock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -88,7 +89,8 @@ class DiskLogTest {
         options.setGroupId(Engine.GROUP);
         options.setConfigurationManager(members);
         options.setLogEntryCodecFactory(LogEntryV2CodecFactory.getInstance());
-        DiskLog log = new DiskLog(folder.toString(), new RaftOptions(), new LogSyncs(), halts::add);
+        DiskLog log =
+                new DiskLog(folder.toString(), new RaftOptions(), MachineClock.system(), new LogSyncs(), halts::add);
         assertThat(log.init(options)).isTrue();
         return log;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.Iterator;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Store;
@@ -25,8 +26,8 @@ class ApplierTest {
             Commands.encode(new Command(null, List.of(), List.of(new Edit.Put(new byte[1], new byte[MEGABYTE]))));
 
     private final List<Parcel> sent = new ArrayList<>();
-    private final Proposer proposer =
-            new Proposer((_, parcel) -> sent.add(parcel), Duration.ofHours(1), step -> _ -> step.run());
+    private final Proposer proposer = new Proposer(
+            (_, parcel) -> sent.add(parcel), MachineClock.system(), Duration.ofHours(1), step -> _ -> step.run());
 
     @Test
     void aLongLogIsAppliedAFewMegabytesAtATime(@TempDir Path folder) {

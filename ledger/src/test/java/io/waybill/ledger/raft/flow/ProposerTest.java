@@ -1,9 +1,9 @@
 package io.waybill.ledger.raft.flow;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.ManualClock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +15,9 @@ class ProposerTest {
     private record Sent(long term, Parcel parcel) {}
 
     private final List<Sent> sent = new ArrayList<>();
+    private final ManualClock clock = new ManualClock();
     private final Proposer proposer = new Proposer(
-            (term, parcel) -> sent.add(new Sent(term, parcel)), Duration.ofHours(1), step -> _ -> step.run());
+            (term, parcel) -> sent.add(new Sent(term, parcel)), clock, Duration.ofHours(1), step -> _ -> step.run());
 
     @Test
     void sendsToANewTermOnlyWhatTheOldOneDidNotDecide() {
@@ -35,11 +36,9 @@ class ProposerTest {
     void resendsALostParcelToTheSameTerm() {
         proposer.reached(1);
         var _ = proposer.propose(new byte[] {1});
-        await().atMost(Duration.ofMinutes(1)).pollInSameThread().until(() -> {
-            proposer.pulse();
-            return sent.size() > 1;
-        });
-        assertThat(sent).containsOnly(sent.getFirst());
+        clock.advance(Duration.ofSeconds(1));
+        proposer.pulse();
+        assertThat(sent).hasSize(2).containsOnly(sent.getFirst());
     }
 
     @Test
