@@ -301,6 +301,7 @@ components:
         | `IdempotencyKeyReusedException` | The key was decided for a different request | That request's outcome |
         | `IdempotencyKeyExpiredException` | The key was decided over 24 hours ago, is unseen and over 24 hours old, or may have been lost in a restore | Absent |
         | `AlreadyCommittedException` | A file, snapshot id or stream position has landed before | That commit, unless only some of the files had landed |
+        | `CannotTellException` | The catalog cannot tell whether the same work, or one of the files, has landed. The commit is not done | Absent |
         | `UnprocessableEntityException` | Another refusal that cannot rule out live files; the message gives the reason | Absent |
       content:
         application/json:
@@ -368,12 +369,12 @@ components:
       type: object
       required: [outcome]
       properties:
-        outcome: { enum: [committed, refused, unseen, expired] }
+        outcome: { enum: [committed, refused, cannot-tell, unseen, expired] }
         snapshot-id: { type: integer, format: int64, description: If it added a snapshot. }
         sequence-number: { type: integer, format: int64 }
         status: { type: integer, description: Of a refusal. }
         type: { type: string, description: Of a refusal. }
-        message: { type: string, description: Of a refusal. }
+        message: { type: string, description: "Of a refusal, or of `cannot-tell`, which stands for a `CannotTellException`." }
         principal: { type: string, description: "In a key's lookup: whose key it is, if not the caller's." }
         decided-at-ms: { type: integer, format: int64, description: In a key's lookup. }
         table-uuid: { type: string, description: "In a key's lookup: the first table that the commit changed, until it is erased." }

@@ -1,5 +1,6 @@
 """A PyIceberg catalog for Waybill."""
 
 from waybill.catalog import WaybillCatalog, WaybillTable
+from waybill.resender import CannotTellError
 
-__all__ = ["WaybillCatalog", "WaybillTable"]
+__all__ = ["CannotTellError", "WaybillCatalog", "WaybillTable"]

@@ -53,6 +53,13 @@ def stating(steps: str) -> Iterator[None]:
         _steps.reset(token)
 
 
+class CannotTellError(RESTError):
+    """The commit was not applied, and the catalog cannot tell whether the same work or its files landed before.
+
+    It is not done. Keep its files, look at the table, and commit what it lacks under a new number.
+    """
+
+
 def mint_key() -> str:
     """A UUIDv7, which Python's own library makes only from 3.14."""
     millis = time.time_ns() // 1_000_000
@@ -141,6 +148,8 @@ class Resender(ForkSafeAdapter):
                     continue
                 if is_change and not _tells_outcome(answer, request, was_resent=unanswered > 0):
                     raise _give_up(request, answer)
+                if _is_error(answer, "CannotTellException"):
+                    raise CannotTellError(answer.json()["error"]["message"])
                 if INTENT in request.headers and answer.ok and _repeats_a_run(answer, request):
                     self._require_same_steps(request, args, options)
                 return answer
@@ -201,6 +210,14 @@ def _is_final(response: Response) -> bool:
     return response.status_code == 501 or (response.status_code < 500 and response.status_code not in (408, 429))
 
 
+def _is_error(answer: Response, kind: str) -> bool:
+    """Whether it is a 422 of that type."""
+    try:
+        return answer.status_code == 422 and answer.json()["error"]["type"] == kind
+    except (ValueError, KeyError, TypeError):
+        return False
+
+
 def _tells_outcome(answer: Response, request: PreparedRequest, was_resent: bool) -> bool:
     """Whether a change's final answer says what became of it."""
     if answer.status_code // 100 == 3:
@@ -211,7 +228,7 @@ def _tells_outcome(answer: Response, request: PreparedRequest, was_resent: bool)
         body = request.body.decode() if isinstance(request.body, bytes) else str(request.body)
         is_commit = '"add-snapshot"' in body
         return not is_commit or answer.headers.get(REPLAYED) == "true" or snapshot_id in body
-    if answer.status_code == 422 and "IdempotencyKeyExpiredException" in answer.text:
+    if _is_error(answer, "IdempotencyKeyExpiredException"):
         return False
     # Only a refusal that the log has decided speaks for an earlier sending. A proxy's does not, nor a token's.
     return not was_resent or (REPLAYED in answer.headers and answer.status_code != 403)

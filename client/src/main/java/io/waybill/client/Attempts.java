@@ -81,8 +81,8 @@ final class Attempts {
         open++;
         openIsOwn = false;
         unanswered.clear();
-        // That files of the commit are live is worth more than why a later attempt failed.
-        if (refusal == null || refusal.kind() != Outcome.Kind.DUPLICATE) {
+        // That files of the commit may be live is worth more than why a later attempt failed.
+        if (refusal == null || !refusal.keepsFiles() || refused.kind() == Outcome.Kind.DUPLICATE) {
             refusal = refused;
         }
     }
@@ -136,7 +136,7 @@ final class Attempts {
             // Another request came first, and its sender may have gone on to the next link.
             return settle(sender, closing);
         }
-        refusal = earlier != null && end.kind() != Outcome.Kind.DUPLICATE ? earlier : end;
+        refusal = earlier != null && !end.keepsFiles() ? earlier : end;
         return refusal;
     }
 

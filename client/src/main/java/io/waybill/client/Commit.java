@@ -283,6 +283,9 @@ public final class Commit {
         if (end.kind() == Outcome.Kind.DUPLICATE) {
             throw new AlreadyCommittedException(String.valueOf(end.message()), null);
         }
+        if (end.kind() == Outcome.Kind.CANNOT_TELL) {
+            throw new CannotTellException(String.valueOf(end.message()));
+        }
         return hasLanded();
     }
 
@@ -403,6 +406,9 @@ public final class Commit {
         if (answer.is(Problem.ALREADY_COMMITTED)) {
             JsonNode original = answer.json().get("original");
             throw new AlreadyCommittedException(message, original == null ? null : Outcome.of(original));
+        }
+        if (answer.is(Problem.CANNOT_TELL)) {
+            throw new CannotTellException(message);
         }
         try {
             answer.orThrow(ErrorHandlers.tableCommitHandler());

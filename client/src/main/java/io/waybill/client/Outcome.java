@@ -32,8 +32,10 @@ public record Outcome(
         UNSEEN,
         /** The key is too old for the catalog to tell whether it landed, and can no longer be used. */
         EXPIRED,
-        /** It was refused because its files may be in the table already. They must not be deleted. */
-        DUPLICATE
+        /** It was refused because an earlier run, or some of its files, had landed. Its files must not be deleted. */
+        DUPLICATE,
+        /** It was refused because the catalog cannot tell whether its work has landed. Its files must not be deleted. */
+        CANNOT_TELL
     }
 
     public boolean isCommitted() {
@@ -41,7 +43,12 @@ public record Outcome(
     }
 
     boolean isRefusal() {
-        return kind == Kind.REFUSED || kind == Kind.DUPLICATE;
+        return kind == Kind.REFUSED || keepsFiles();
+    }
+
+    /** Whether it is a refusal after which the commit's files must stay. */
+    boolean keepsFiles() {
+        return kind == Kind.DUPLICATE || kind == Kind.CANNOT_TELL;
     }
 
     /**
@@ -69,8 +76,12 @@ public record Outcome(
 
     private static Kind kindOf(JsonNode json) {
         if (json.path("status").asInt() == Problem.UNPROCESSABLE.status()) {
-            return Problem.KEY_EXPIRED.type().equals(json.path("type").asText()) ? Kind.EXPIRED : Kind.DUPLICATE;
+            String type = json.path("type").asText();
+            if (type.equals(Problem.ALREADY_COMMITTED.type())) {
+                return Kind.DUPLICATE;
+            }
+            return type.equals(Problem.KEY_EXPIRED.type()) ? Kind.EXPIRED : Kind.CANNOT_TELL;
         }
-        return Kind.valueOf(json.required("outcome").asText().toUpperCase(Locale.ROOT));
+        return Kind.valueOf(json.required("outcome").asText().replace('-', '_').toUpperCase(Locale.ROOT));
     }
 }

@@ -1,6 +1,9 @@
 package io.waybill.protocol;
 
-/** Every way in which a request can fail. Key records store the position of a constant, so add new ones at the end. */
+/**
+ * Every way in which a request can fail. Key records store the position of a constant, so add new ones at the end. A
+ * node of an earlier release cannot read a position that it does not know, so a new one needs a stand-in there.
+ */
 public enum Problem {
     BAD_REQUEST(400, "BadRequestException"),
     NOT_AUTHORIZED(401, "NotAuthorizedException"),
@@ -25,7 +28,9 @@ public enum Problem {
     TOKEN_REFUSED(419, "AuthenticationTimeoutException"),
     NO_SUCH_WAREHOUSE(404, "NoSuchWarehouseException"),
     /** In place of a 503, for a commit that creates its table.  */
-    CREATE_UNKNOWN(504, "CommitStateUnknownException");
+    CREATE_UNKNOWN(504, "CommitStateUnknownException"),
+    /** The request was not applied, and the catalog cannot tell whether its work or its files are in the table. */
+    CANNOT_TELL(422, "CannotTellException");
 
     private final int status;
     private final String type;

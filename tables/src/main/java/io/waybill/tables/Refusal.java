@@ -49,7 +49,15 @@ public final class Refusal extends RuntimeException {
         return new Refusal(Problem.CONFLICT, message, null, true);
     }
 
-    /** The request names files that may be live, so its sender must not clean them up. */
+    /**
+     * The request is not applied, and its sender must keep its files, since the catalog cannot tell whether they or the
+     * same work are in the table. Every doubt gets this answer, which no client takes for "done".
+     */
+    public static Refusal cannotTell(String message) {
+        return new Refusal(Problem.CANNOT_TELL, message);
+    }
+
+    /** The request's work, or one of its files, is known to have landed. Its sender may take that for "done". */
     public static Refusal alreadyCommitted(String message, @Nullable Receipt original) {
         return new Refusal(Problem.ALREADY_COMMITTED, message, original, false);
     }

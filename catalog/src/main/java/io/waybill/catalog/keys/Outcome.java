@@ -30,7 +30,32 @@ public sealed interface Outcome {
 
     /** @param original the commit that the request collided with, if there is one */
     record Refused(
-            Problem problem, String message, @Nullable Receipt original) implements Outcome {}
+            Problem problem, String message, @Nullable Receipt original) implements Outcome {
+        /**
+         * "Cannot tell" is stored as an expired key whose message begins like this. Nodes of earlier releases read that,
+         * and it is the one refusal of theirs that neither frees files nor passes for a duplicate.
+         */
+        private static final String CANNOT_TELL = "Cannot tell: ";
+
+        private static Refused read(Unpacker in) {
+            Problem problem = Problem.values()[in.tag()];
+            String message = in.text();
+            return problem == Problem.KEY_EXPIRED && message.startsWith(CANNOT_TELL)
+                    ? new Refused(Problem.CANNOT_TELL, message.substring(CANNOT_TELL.length()), null)
+                    : new Refused(problem, message, in.hasMore() ? Receipt.read(in) : null);
+        }
+
+        private void write(Packer out) {
+            if (problem == Problem.CANNOT_TELL) {
+                out.tag(Problem.KEY_EXPIRED.ordinal()).text(CANNOT_TELL + message);
+            } else {
+                out.tag(problem.ordinal()).text(message);
+            }
+            if (original != null) {
+                original.write(out);
+            }
+        }
+    }
 
     static Outcome done() {
         return new Done(new byte[0]);
@@ -49,7 +74,7 @@ public sealed interface Outcome {
         return switch (in.tag()) {
             case 'C' -> new Committed(Receipt.read(in), in.hasMore() ? in.text() : null);
             case 'D' -> new Done(in.rest());
-            case 'R' -> new Refused(Problem.values()[in.tag()], in.text(), in.hasMore() ? Receipt.read(in) : null);
+            case 'R' -> Refused.read(in);
             default -> throw new IllegalStateException("A key record has a format that this release does not know");
         };
     }
@@ -64,12 +89,7 @@ public sealed interface Outcome {
                 }
             }
             case Done done -> out.tag('D').raw(done.reply);
-            case Refused refused -> {
-                out.tag('R').tag(refused.problem.ordinal()).text(refused.message);
-                if (refused.original != null) {
-                    refused.original.write(out);
-                }
-            }
+            case Refused refused -> refused.write(out.tag('R'));
         }
         return out.pack();
     }
@@ -78,6 +98,10 @@ public sealed interface Outcome {
     default ObjectNode describe() {
         ObjectNode json = JsonUtil.mapper().createObjectNode();
         if (this instanceof Refused refused) {
+            if (refused.problem == Problem.CANNOT_TELL) {
+                // It has no status, because Java clients of earlier releases read a recorded 422 as a duplicate.
+                return json.put("outcome", "cannot-tell").put("message", refused.message);
+            }
             return json.put("outcome", "refused")
                     .put("status", refused.problem.status())
                     .put("type", refused.problem.type())

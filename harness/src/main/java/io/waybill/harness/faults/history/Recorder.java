@@ -58,7 +58,7 @@ public final class Recorder {
         int status = switch (outcome) {
             case "committed" -> 200;
             case "refused" -> body.path("status").asInt();
-            case "expired" -> 422;
+            case "expired", "cannot-tell" -> 422;
             case "unseen" -> 404;
             default -> 0;
         };
