@@ -12,7 +12,7 @@
 
 ## What is left
 
-A node that reaches neither a majority nor storage still goes by its last rules (`norIfItIsCutOffFromStorageToo`, expected to fail). Two histories look the same to it.
+[Closed since](../access-in-doubt.md). A node that reached neither a majority nor storage still went by its last rules. Two histories look the same to it.
 In one the others and storage are down, nothing has been revoked, and the manual promises the monitoring. In the other it is cut off, and the manual promises the revocation.
 
 | Idea | Why not |

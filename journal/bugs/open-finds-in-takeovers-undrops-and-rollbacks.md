@@ -6,7 +6,7 @@ All three were found by the tester `t5-purges`, a model, on real processes. A mo
 
 - **Showed:** while both clusters ran, the restored one lowered a grant from admin to write, and the old one then revoked it. After the takeover its holder could write.
 - **Cause:** both write notice number 1, which the restored cluster has already counted.
-- **Test:** `RevocationsTest.aTakeoverRepeatsTheRevocationOfAGrantThatTheRestoredClusterHasLowered`.
+- **[Fixed since](../access-in-doubt.md).** `RevocationsTest.aTakeoverRemovesALoweredGrantOfWhichTheOldClusterTookMore`.
 
 ## An archived head blocks an undrop if an older snapshot has lost its list
 

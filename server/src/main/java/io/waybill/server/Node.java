@@ -168,7 +168,8 @@ public final class Node implements AutoCloseable {
 
     private AccessControl accessControl(Ledger ledger) {
         try {
-            return security.accessControl(ledger, marks(config, storage), Node::halt);
+            return security.accessControl(
+                    ledger, marks(config, storage), () -> raft.status().leader() != null, Node::halt);
         } catch (ConfigException e) {
             raft.close();
             storage.close();

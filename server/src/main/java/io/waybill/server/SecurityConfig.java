@@ -25,6 +25,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -74,9 +75,9 @@ final class SecurityConfig {
     }
 
     /** @throws ConfigException if this node's rows show that it lacks the cluster's secret */
-    AccessControl accessControl(Ledger ledger, MarkStore notices, Consumer<String> halt) {
+    AccessControl accessControl(Ledger ledger, MarkStore notices, BooleanSupplier hasLeader, Consumer<String> halt) {
         if (authenticates()) {
-            return new TokenAccess(ledger, notices, config.text(Option.ADMIN_SECRET), tokenLifetime, oidc);
+            return new TokenAccess(ledger, notices, hasLeader, config.text(Option.ADMIN_SECRET), tokenLifetime, oidc);
         }
         List<String> hosts = new ArrayList<>(config.list(Option.ALLOWED_HOSTS));
         hosts.add(config.self().host());

@@ -37,6 +37,10 @@ import org.slf4j.LoggerFactory;
  * Tells a restored cluster, and a node that is cut off, of access that was taken away. The revocations of each grant,
  * secret and principal are numbered in the ledger, and each is first noted in the warehouse. A notice says nothing else,
  * so whoever forges one gains no access.
+ *
+ * <p>Until a takeover, a restored cluster and the old one may both write a notice of the same number, and then neither
+ * sees the other's. That is harmless, because two notices of one subject always take the same thing away. So each level
+ * of a grant is a subject of its own.
  */
 final class Revocations {
     private static final Logger LOG = LoggerFactory.getLogger(Revocations.class);
@@ -55,7 +59,28 @@ final class Revocations {
         this.notices = notices;
     }
 
-    /** @param subject the key of a grant or of an account, or for a whole principal the start of its grants' keys */
+    /**
+     * The subjects of a grant that has this level: the grant as a whole, and then each level that a lowering can take.
+     */
+    static List<byte[]> subjectsOf(Grant grant) {
+        List<byte[]> subjects = new ArrayList<>(List.of(RuleRows.key(grant)));
+        subjects.addAll(levelsAbove(Grant.Level.READ, grant));
+        return subjects;
+    }
+
+    /** The subjects that a grant loses when it is lowered to a level. */
+    static List<byte[]> levelsAbove(Grant.Level kept, Grant grant) {
+        return Stream.of(Grant.Level.values())
+                .filter(level -> grant.level().includes(level) && !kept.includes(level))
+                .map(level -> new Packer()
+                        .tag('L')
+                        .text(level.toString())
+                        .raw(RuleRows.key(grant))
+                        .pack())
+                .toList();
+    }
+
+    /** @param subject one of a grant's, an account's key, or for a whole principal the start of its grants' keys */
     void note(Transaction transaction, byte[] subject) {
         long number = count(transaction.get(RuleRows.revocationsOf(subject))) + 1;
         inStorage(() -> {
@@ -80,9 +105,11 @@ final class Revocations {
 
     /**
      * Whether storage shows a revocation that this node lacks, of what lets a principal see the monitoring. That takes the
-     * admin's grant on the catalog, or any grant. False if storage is silent, which the monitoring must show.
+     * admin's grant on the catalog, or any grant.
+     *
+     * @param ifSilent the answer if storage gives none
      */
-    boolean hasMissedOne(String principal, Rules known) {
+    boolean hasMissedOne(String principal, Rules known, boolean ifSilent) {
         List<Grant> held = known.grants().stream()
                 .filter(grant -> grant.principal().equals(principal))
                 .toList();
@@ -90,20 +117,21 @@ final class Revocations {
                 .filter(grant ->
                         grant.level() == Grant.Level.ADMIN && grant.scope().equals(Scope.CATALOG))
                 .toList();
-        List<String> grants = (admin.isEmpty() ? held : admin)
+        List<List<String>> grants = (admin.isEmpty() ? held : admin)
                 .stream()
                         .limit(MAX_GRANTS_LOOKED_UP)
-                        .map(grant -> nextNotice(RuleRows.key(grant)))
+                        .map(grant ->
+                                subjectsOf(grant).stream().map(this::nextNotice).toList())
                         .toList();
         List<String> own = List.of(
                 nextNotice(Account.key(principal)),
                 nextNotice(RuleRows.grantsOf(principal).pack()));
-        if (!soon(() -> hasAny(own) || hasAny(grants.stream().limit(1).toList()), false)) {
+        if (!soon(() -> hasAny(own) || grants.stream().limit(1).anyMatch(this::hasAny), ifSilent)) {
             return false;
         }
         // Once one is known to be missed, silence no longer speaks for the principal.
         return grants.size() < 2
-                || soon(() -> hasAny(own) || grants.stream().skip(1).allMatch(it -> hasAny(List.of(it))), true);
+                || soon(() -> hasAny(own) || grants.stream().skip(1).allMatch(this::hasAny), true);
     }
 
     private String nextNotice(byte[] subject) {
@@ -155,8 +183,10 @@ final class Revocations {
         transaction.put(RuleRows.REPEATED, restore);
         transaction.put(RuleRows.VERSION, RuleRows.newVersion());
         if (ledger.propose(transaction.command(null)).join() instanceof Verdict.Applied) {
-            lost.forEach(subject ->
-                    LOG.warn("Took away {}, as was done after the backup", MetadataJson.quote(subject.description)));
+            lost.stream()
+                    .map(Subject::description)
+                    .distinct()
+                    .forEach(what -> LOG.warn("Took away {}, as was done after the backup", MetadataJson.quote(what)));
         }
         ledger.sync().join();
     }
@@ -167,7 +197,8 @@ final class Revocations {
         for (Grant grant : rules.grants()) {
             byte[] key = RuleRows.key(grant);
             String description = "the grant of %s on %s".formatted(grant.principal(), grant.scope());
-            subjects.add(new Subject(key, description, List.of(new Edit.Delete(key))));
+            subjectsOf(grant)
+                    .forEach(subject -> subjects.add(new Subject(subject, description, List.of(new Edit.Delete(key)))));
         }
         for (Account account : rules.accounts().values()) {
             Account locked = new Account(

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,15 @@ final class RuleBook {
         return checkEvenAlone(check, _ -> false);
     }
 
-    /** The same, unless storage shows that a principal has lost something since. */
-    <T> CompletableFuture<T> checkEvenAlone(String principal, Function<Rules, T> check) {
+    /**
+     * The same, unless storage shows that a principal has lost something since. If storage is silent too, only a node that
+     * is in touch with a leader, and so is sent every revocation, admits anyone but the admin.
+     */
+    <T> CompletableFuture<T> checkEvenAlone(String principal, BooleanSupplier hasLeader, Function<Rules, T> check) {
         return checkEvenAlone(
-                check, known -> !principal.equals(Rules.ADMIN) && revocations.hasMissedOne(principal, known));
+                check,
+                known -> !principal.equals(Rules.ADMIN)
+                        && revocations.hasMissedOne(principal, known, !hasLeader.getAsBoolean()));
     }
 
     private <T> CompletableFuture<T> checkEvenAlone(Function<Rules, T> check, Predicate<Rules> isOutdated) {

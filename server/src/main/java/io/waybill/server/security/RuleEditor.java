@@ -80,19 +80,25 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
             Principal holder = find(transaction, grant.principal());
             byte[] key = RuleRows.key(grant);
             if (grant.level() != Level.NONE) {
-                byte[] held = transaction.get(key);
+                byte[] row = transaction.get(key);
+                Grant held = row == null ? null : RuleRows.grant(row);
                 if (held == null) {
                     requireRoom(author, grant);
                     countEarlierRevocations(transaction, grant);
+                } else {
+                    Revocations.levelsAbove(held.level(), grant)
+                            .forEach(level -> rules.revocations().countEarlier(transaction, level));
                 }
                 transaction.edit(List.of(RuleRows.put(grant)));
                 if (grant.level() == Level.ADMIN && grant.scope().equals(Scope.CATALOG)) {
                     return Effect.UNCONFINES;
                 }
-                return held == null
-                                || grant.level().includes(RuleRows.grant(held).level())
-                        ? Effect.GIVES
-                        : takeAway(transaction, key);
+                if (held == null || grant.level().includes(held.level())) {
+                    return Effect.GIVES;
+                }
+                Revocations.levelsAbove(grant.level(), held)
+                        .forEach(level -> rules.revocations().note(transaction, level));
+                return Effect.TAKES_AWAY;
             }
             // Otherwise a typing mistake would look like a revocation.
             checkArgument(
@@ -105,7 +111,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
 
     /** A provider's principal is made by its first grant. */
     private void countEarlierRevocations(Transaction transaction, Grant grant) {
-        rules.revocations().countEarlier(transaction, RuleRows.key(grant));
+        Revocations.subjectsOf(grant).forEach(subject -> rules.revocations().countEarlier(transaction, subject));
         if (grant.principal().startsWith(Oidc.PREFIX) && !hasGrants(grant.principal())) {
             rules.revocations()
                     .countEarlier(

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -25,11 +26,18 @@ public final class TokenAccess implements AccessControl {
     private final TokenGate gate;
 
     public TokenAccess(
-            Ledger ledger, MarkStore notices, String adminSecret, Duration tokenLifetime, @Nullable Oidc oidc) {
+            Ledger ledger,
+            MarkStore notices,
+            BooleanSupplier hasLeader,
+            String adminSecret,
+            Duration tokenLifetime,
+            @Nullable Oidc oidc) {
         this.ledger = ledger;
         this.rules = new RuleBook(ledger, notices);
         this.gate = new TokenGate(
-                new Tokens(adminSecret, tokenLifetime, () -> ledger.standstillMillis() + ledger.now(), oidc), rules);
+                new Tokens(adminSecret, tokenLifetime, () -> ledger.standstillMillis() + ledger.now(), oidc),
+                rules,
+                hasLeader);
     }
 
     @Override

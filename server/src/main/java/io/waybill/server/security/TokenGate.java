@@ -15,10 +15,11 @@ import io.waybill.server.security.Tokens.Bearer;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Admits callers by their bearer tokens. */
-record TokenGate(Tokens tokens, RuleBook rules) implements Gate {
+record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) implements Gate {
     /** What an operator needs in order to see why there is no majority. */
     private static final Set<String> MONITORING =
             Set.of("/metrics", "/v1/nodes", "/v1/admin/status", "/v1/admin/overview");
@@ -89,7 +90,7 @@ record TokenGate(Tokens tokens, RuleBook rules) implements Gate {
             return principal;
         };
         return worksAlone(route, bearer.principal())
-                ? rules.checkEvenAlone(bearer.principal(), check)
+                ? rules.checkEvenAlone(bearer.principal(), hasLeader, check)
                 : rules.check(check);
     }
 

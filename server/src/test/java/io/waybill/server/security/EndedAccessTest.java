@@ -27,7 +27,6 @@ import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One node's access control, over a ledger whose time and majority the test decides. */
 class EndedAccessTest {
@@ -40,6 +39,9 @@ class EndedAccessTest {
     private final Ledger rows = new MemoryLedger(now::get);
     private final AtomicLong standstill = new AtomicLong();
     private volatile boolean alone;
+    /** While storage is out, a node that has a majority cannot read either. */
+    private volatile boolean hasLeader;
+
     private final Ledger ledger =
             Reflection.newProxy(Ledger.class, (_, method, arguments) -> switch (method.getName()) {
                 case "now" -> now.get();
@@ -51,7 +53,7 @@ class EndedAccessTest {
     private final MemoryMarks storage = new MemoryMarks();
     private final Ledger majority = new MemoryLedger(now::get);
     private final RuleEditor elsewhere = new RuleEditor(majority, new RuleBook(majority, storage));
-    private AccessControl access = new TokenAccess(ledger, storage, SECRET, LIFETIME, null);
+    private AccessControl access = new TokenAccess(ledger, storage, () -> !alone || hasLeader, SECRET, LIFETIME, null);
 
     @Test
     void aTokenBuysOneMoreLifetimeAndNoMore() {
@@ -119,7 +121,7 @@ class EndedAccessTest {
     }
 
     @Test
-    void norAfterANewSecret() {
+    void aNodeThatIsCutOffShowsNoMonitoringAfterANewSecret() {
         String token = cutOffAfterLogin();
 
         elsewhere.rotate(ADMIN, "ops", Tokens.hash("new"));
@@ -128,7 +130,7 @@ class EndedAccessTest {
     }
 
     @Test
-    void norAfterItsGrantWasLoweredThoughOtherRevocationsChangeNothing() {
+    void aNodeThatIsCutOffHeedsALoweredGrantAndNoOtherRevocation() {
         String token = cutOffAfterLogin();
         elsewhere.set(ADMIN, new Grant("ops", Grant.Level.NONE, NAMESPACE));
         assertThat(call("GET /v1/admin/overview", Access.ADMIN, token, () -> {}))
@@ -142,7 +144,7 @@ class EndedAccessTest {
 
     @ParameterizedTest
     @CsvSource({"a, b", "b, a"})
-    void norAfterTheLastOfItsGrantsHasEnded(String first, String last) {
+    void aNodeThatIsCutOffShowsNoMonitoringOnceTheLastGrantHasEnded(String first, String last) {
         String token = cutOffAfterLogin(on(first, Grant.Level.READ), on(last, Grant.Level.READ));
         elsewhere.set(ADMIN, on(first, Grant.Level.NONE));
         assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);
@@ -162,19 +164,21 @@ class EndedAccessTest {
     }
 
     @Test
-    @ExpectedToFail("A node that reaches nothing cannot tell that from an outage, when its monitoring is needed most")
-    void norIfItIsCutOffFromStorageToo() {
+    void aNodeThatReachesNeitherALeaderNorStorageShowsItsMonitoringOnlyToTheAdmin() {
         String token = cutOffAfterLogin();
 
         elsewhere.remove(ADMIN, "ops");
         storage.down = true;
 
-        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isNotEqualTo(204);
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(503);
+        assertThat(call("GET /metrics", Access.READER, tokenOf(logIn("admin", SECRET)), () -> {}))
+                .isEqualTo(204);
     }
 
     @Test
-    void aMonitorStillSeesThatStorageFailsOrHangs() {
+    void aNodeWithALeaderShowsAMonitorThatStorageFailsOrHangs() {
         String token = cutOffAfterLogin();
+        hasLeader = true;
 
         storage.down = true;
         assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);

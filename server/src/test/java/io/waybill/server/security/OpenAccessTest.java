@@ -21,7 +21,7 @@ class OpenAccessTest {
     private final Ledger ledger = new MemoryLedger(System::currentTimeMillis);
     private final List<String> halts = new ArrayList<>();
     private final TokenAccess secured =
-            new TokenAccess(ledger, new MemoryMarks(), "x".repeat(32), Duration.ofHours(1), null);
+            new TokenAccess(ledger, new MemoryMarks(), () -> true, "x".repeat(32), Duration.ofHours(1), null);
 
     @Test
     void itsOwnDiskKeepsItFromStartingUnlessAuthenticationIsTurnedOff() {
