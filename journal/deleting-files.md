@@ -1,5 +1,7 @@
 # Deleting files a day late
 
+A purge no longer reads its neighbours, as it does on this page. [It spares every shared directory](purging-unshared-directories.md).
+
 ## The problem
 
 A purge waits 25 hours, so that retries and undrop still work. In that time the world moves. A nightly job that purges a

@@ -6,7 +6,7 @@
 - **Cause:** the survey read only the last of a row of appends, so the first table was not in the index under that directory.
 - **Fix:** `HistoryWalk` reads every list and manifest, 64 at a time. A register now does that itself, for up to 256 MiB and 10,000 directories, so
   the table is not left to the survey. Tables that came with a history are surveyed once more after the upgrade.
-- **Test:** `OverwrittenFilesTest.norDoesThePurgeOfATableThatSharesItDeleteSuchAManifest`.
+- **Test:** `OverwrittenFilesTest.aPurgeSparesAManifestThatARegisteredTableHadStagedInItsDirectory`.
 - **Cost:** a register reads its history, and gets 503 while storage refuses any of it. Deletions wait for the second survey, and until then the
   catalog does not notice an overwritten manifest in those tables.
 

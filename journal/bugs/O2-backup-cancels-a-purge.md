@@ -12,6 +12,8 @@ They leave no time without a hold, so the purge was given up after 30 days, and 
 
 - **Fix:** the purge runs all the same, and notes since when no table has named each file (`Reprieves`). It runs again once every backup that is held
   is younger, and deletes those. A commit that takes such a file up removes its note, since a later backup may have it.
-- **Test:** `FilesOfABackupTest`: `aPurgeThatWaitsEndsThoughABackupIsSavedEveryNight`, `butNotForAFileThatANeighbourTookUpMeanwhileAndHadInABackup`.
+- **Test:** `FilesOfABackupTest`: `aPurgeThatWaitsEndsThoughABackupIsSavedEveryNight`, `aPurgeSparesAFileThatANeighbourTookUpLaterAndHadInABackup`.
 - **Cost:** such a purge reads its table twice or more, a backup apart, and keeps a row for each file meanwhile. A register that names one gets 422.
 - **Rejected:** comparing the set of spared files across a backup. It would miss a file that a neighbour gained and lost in between.
+
+All of this has since been removed: the catalog [purges only directories that were never shared](../purging-unshared-directories.md).

@@ -7,3 +7,5 @@
   Waiting instead would not do: with nightly backups there is always a hold.
 - **Test:** `SparedFilesTest.aPurgeSparesWhatItsNeighbourNamedInTheNewestBackup`.
 - **Cost:** such a table's files stay, and the node logs it.
+
+All of this has since been removed: the catalog [purges only directories that were never shared](../purging-unshared-directories.md).

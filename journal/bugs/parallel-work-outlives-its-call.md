@@ -1,6 +1,6 @@
 # Parallel work outlived the call that started it
 
-**Found by** CI, where `DeletionRacesTest.aDeletionThatFailsKeepsOnlyItsOwnFileMarked` failed once after many passes.
+**Found by** CI, where `DeletionRacesTest.aDeletionThatFailsKeepsOnlyItsOwnFileLocked` failed once after many passes.
 
 **How it showed.** One file of a purge could not be deleted, and a commit of another file of the same batch got 503.
 

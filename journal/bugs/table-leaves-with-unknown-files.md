@@ -6,6 +6,6 @@
 - **Cause:** the marks that say "this table may name any file" ended with the table's rows. Its notices heeded only a survey that failed, and not the mark of an encrypted table.
 - **Fix:** `Departures.directories` adds the whole warehouse for any table with such a mark. When its departure becomes final, the catalog tries its survey once more,
   and if the mark stays, enters the whole warehouse as that of a table that has left. Earlier nodes understand that row.
-- **Test:** `DepartedTablesTest.soIsAnEncryptedTable`, `aPurgeSparesWhatAnEncryptedTableMayHaveTakenAlong`, `andOneWhoseHistoryStorageDidNotShowWithinItsDay`.
+- **Test:** `DepartedTablesTest.anEncryptedTableIsNotedForTheWholeWarehouse`, `aPurgeSparesWhatAnEncryptedTableMayHaveTakenAlong`, `aPurgeSparesWhatATableMayHaveTakenAlongWhoseHistoryStorageDidNotShow`.
 - **Cost:** once such a table has left, no purge deletes a file again, and no command undoes that. Expiry still deletes, unless the cluster has been restored.
 - **Not covered:** a table whose departure an earlier release made final, and a warehouse location that is added later, unless it lies within one of that time.

@@ -32,7 +32,6 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Background work stays out of commits' way, and one piece of it does not stop another. */
 class BackgroundWorkTest extends OnOneTable {
@@ -122,14 +121,16 @@ class BackgroundWorkTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A table that has yet to be read may name any file, so it holds up every deletion")
-    void norDoesOneFromBeforeAnUpgrade() {
+    void aTableThatHasYetToBeReadHoldsUpEveryPurgeUntilStorageShowsIt() {
         DataFile file = refuseARegisteredTableAndPurgeAnother();
         leaveUnread("refused");
 
         catalog.advance(Duration.ofHours(26));
         catalog.owner.sweep(_ -> true);
+        assertThat(catalog.files).contains(file.location());
 
+        catalog.beforeRead = _ -> {};
+        catalog.owner.sweep(_ -> true);
         assertThat(catalog.files).doesNotContain(file.location());
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +52,7 @@ class DeletionRacesTest {
     }
 
     @Test
-    void aDeletionThatFailsKeepsOnlyItsOwnFileMarked() {
+    void aDeletionThatFailsKeepsOnlyItsOwnFileLocked() {
         DataFile stuck = catalog.newFile(0);
         DataFile other = catalog.newFile(0);
         catalog.create("old", shared)
@@ -60,7 +61,7 @@ class DeletionRacesTest {
                 .appendFile(other)
                 .commit();
         drop(catalog.owner, "old");
-        catalog.create("new", shared);
+        catalog.create("new", Map.of());
         catalog.advance(Duration.ofHours(26));
 
         catalog.newNodeThatDeletesAfter(location -> {
@@ -94,7 +95,7 @@ class DeletionRacesTest {
 
     @ParameterizedTest
     @ValueSource(ints = {1, 100})
-    void norOnceALaterTryHasDeletedItAndItIsWrittenAgain(int timeouts) {
+    void aFileWhoseDeletionTimedOutCannotBeNamedThoughALaterTryDeletedIt(int timeouts) {
         DataFile file = purgedFile();
         AtomicInteger tries = new AtomicInteger();
         catalog.newNodeThatDeletesAfter(location -> {
@@ -139,7 +140,7 @@ class DeletionRacesTest {
     }
 
     @Test
-    void norCanAVersionBeRegisteredWhoseListsDeletionTimedOut() {
+    void aVersionWhoseListsDeletionTimedOutCannotBeRegistered() {
         catalog.create("t", EXPIRING);
         catalog.append("t");
         TableMetadata earlier = catalog.load("t");
@@ -165,6 +166,23 @@ class DeletionRacesTest {
         assertThat(catalog.files).doesNotContain(file.location());
         assertThat(reply.status()).isEqualTo(503);
         assertThat(catalog.load("new").snapshots()).isEmpty();
+    }
+
+    @Test
+    void aPurgeSparesAFileThatACommitTookJustBeforeItWasLocked() {
+        DataFile file = purgedFile();
+        Predicate<Command> locks = command ->
+                command.edits().stream().anyMatch(edit -> edit instanceof Edit.Put put && put.key()[0] == 'D');
+        AtomicInteger batches = new AtomicInteger();
+
+        // The first batch, which has the metadata files, takes its locks and releases them.
+        pausedBefore(
+                        locks.and(_ -> batches.incrementAndGet() == 3),
+                        () -> raced.set(append(catalog.owner, "new", file)))
+                .sweep(_ -> true);
+
+        assertThat(raced.get().status()).isEqualTo(200);
+        assertThat(catalog.files).contains(file.location());
     }
 
     @Test
@@ -284,14 +302,14 @@ class DeletionRacesTest {
         assertThat(catalog.load("renamed").snapshots()).hasSize(1);
     }
 
-    /** A file of a table whose purge is due, in the directory of a table named "new". */
+    /** A file of a table whose purge is due, and an empty table named "new" that has yet to share its directory. */
     private DataFile purgedFile() {
         DataFile file = catalog.newFile(0);
         catalog.create("old", shared);
         append(catalog.owner, "old", file);
         drop(catalog.owner, "old");
         catalog.advance(Duration.ofHours(26));
-        catalog.create("new", shared);
+        catalog.create("new", Map.of());
         return file;
     }
 

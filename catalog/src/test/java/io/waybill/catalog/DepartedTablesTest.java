@@ -39,7 +39,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
 class DepartedTablesTest {
@@ -71,7 +70,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    void andAManifestThatWaitsForALaterSnapshotToExpire() throws IOException {
+    void aCopyThatLeftKeepsAManifestThatWaitsForALaterSnapshotToExpire() throws IOException {
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
         catalog.append("t");
         TableMetadata copied = catalog.load("t");
@@ -92,7 +91,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    void andAMetadataFileThatTheOriginalsLogHasLost() {
+    void aCopyThatLeftKeepsAMetadataFileThatTheOriginalsLogHasLost() {
         catalog.create("t", Map.of());
         String file = catalog.load("t").metadataFileLocation();
         register(file);
@@ -108,7 +107,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    void soDoesTheOriginalIfItsCopyListedItAndWasErased() {
+    void anOriginalKeepsAManifestThatItsErasedCopyListedAsGarbage() {
         catalog.create("t", Map.of("commit.manifest.min-count-to-merge", "2"));
         catalog.append("t");
         TableMetadata copied = catalog.load("t");
@@ -235,7 +234,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    void alsoOneThatIsStillUndecided() {
+    void aTablesDirectoriesIncludeThoseOfACommitThatIsStillUndecided() {
         Overlay ahead = new Overlay(catalog.ledger.rows(), List.of());
         Footprint.adopt(ahead, 7, catalog.warehouse + "/data/list.avro");
         Footprint.adopt(ahead, 8, catalog.warehouse + "/other/list.avro");
@@ -261,7 +260,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    void andATableThatLeavesRightAfterAnUpgrade() {
+    void theNoticesCoverATableThatLeavesRightAfterAnUpgrade() {
         takeAndDeleteANeighboursFile();
         long id = Names.tableId(catalog.ledger.rows().get(Names.key(TableIdentifier.of(TestCatalog.NAMESPACE, "t"))));
         List<Edit> unindexed = Footprint.removal(catalog.ledger.rows(), id);
@@ -294,7 +293,7 @@ class DepartedTablesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void soIsAnEncryptedTable(boolean onlyWhileTheNoticesAreWritten) {
+    void anEncryptedTableIsNotedForTheWholeWarehouse(boolean onlyWhileTheNoticesAreWritten) {
         Runnable commit = encryptedAppendOf(neighboursFile());
         AtomicBoolean overtaken = new AtomicBoolean();
         catalog.beforeRead = location -> {
@@ -332,7 +331,7 @@ class DepartedTablesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void andOneWhoseHistoryStorageDidNotShowWithinItsDay(boolean staysArchived) {
+    void aPurgeSparesWhatATableMayHaveTakenAlongWhoseHistoryStorageDidNotShow(boolean staysArchived) {
         String list = takeAndDeleteANeighboursFile();
         Table apart = catalog.create("apart", PartitionSpec.unpartitioned(), Map.of());
         DataFile unshared = Lake.file(apart);
@@ -362,8 +361,7 @@ class DepartedTablesTest {
     }
 
     @Test
-    @ExpectedToFail("A table that left unread may name any file, so no purge in the warehouse deletes again")
-    void aPurgeDeletesAFileThatWasWrittenAfterAnEncryptedTableLeft() {
+    void noPurgeDeletesAnywhereOnceAnEncryptedTableHasLeft() {
         encryptedAppendOf(neighboursFile()).run();
         TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
         Table apart = catalog.create("apart", PartitionSpec.unpartitioned(), Map.of());
@@ -374,7 +372,7 @@ class DepartedTablesTest {
         catalog.get(catalog.owner, Operation.DROP_TABLE, "apart", Map.of("purgeRequested", "true"));
         sweepAfter(26, 1);
 
-        assertThat(catalog.io.fileExists(unshared.location())).isFalse();
+        assertThat(catalog.io.fileExists(unshared.location())).isTrue();
     }
 
     /** Creates the table, and returns its first commit. */

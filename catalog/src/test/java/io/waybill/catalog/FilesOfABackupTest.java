@@ -34,7 +34,7 @@ class FilesOfABackupTest {
     }
 
     @Test
-    void aPurgeThatWaitsSparesACopyThatWasDroppedAfterTheBackup() {
+    void aPurgeSparesACopyThatWasDroppedAfterTheBackup() {
         DataFile file = catalog.newFile(0);
         backUpACopyOfAPurgedTable(file);
         catalog.send(Operation.DROP_TABLE, "copy", "");
@@ -43,26 +43,10 @@ class FilesOfABackupTest {
         sweepAfter(Duration.ofHours(1));
 
         assertThat(catalog.files).contains(file.location());
-        sweepAfter(Duration.ofHours(24));
-        assertThat(catalog.files).as("once the hold has ended").doesNotContain(file.location());
     }
 
     @Test
-    void aPurgeThatWaitsEndsThoughABackupIsSavedEveryNight() {
-        DataFile file = catalog.newFile(0);
-        backUpACopyOfAPurgedTable(file);
-        forget(catalog.table("copy", "owner"), file);
-
-        for (int night = 0; night < 4; night++) {
-            BackupHolds.around(catalog.ledger, () -> {});
-            sweepAfter(Duration.ofDays(1));
-        }
-
-        assertThat(catalog.files).doesNotContain(file.location());
-    }
-
-    @Test
-    void butNotForAFileThatANeighbourTookUpMeanwhileAndHadInABackup() {
+    void aPurgeSparesAFileThatANeighbourTookUpLaterAndHadInABackup() {
         DataFile file = catalog.newFile(0);
         backUpACopyOfAPurgedTable(file);
         forget(catalog.table("copy", "owner"), file);
@@ -127,7 +111,7 @@ class FilesOfABackupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesItDeleteAFileOfACopyThatCameAndLeftAfterTheBackup(boolean purge) {
+    void aRestoredClusterDeletesNoFileOfACopyThatCameAndLeftAfterTheBackup(boolean purge) {
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
         catalog.append("t");
         TableMetadata copied = catalog.load("t");
@@ -153,37 +137,8 @@ class FilesOfABackupTest {
         assertThat(catalog.files).contains(copied.currentSnapshot().manifestListLocation());
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void norAFileThatATableOfAnotherUuidTookAlong(boolean lost) {
-        Map<String, String> shared = Map.of("write.data.path", catalog.warehouse + "/data");
-        DataFile file = catalog.newFile(0);
-        DataFile own = catalog.newFile(0);
-        catalog.create("stays", shared)
-                .newFastAppend()
-                .appendFile(file)
-                .appendFile(own)
-                .commit();
-        catalog.create("t", Map.of()).newFastAppend().appendFile(file).commit();
-        if (lost) {
-            catalog.unregisterAfterTheBackup("t");
-            catalog.send(Operation.DROP_TABLE, "t", ""); // The backup never had it.
-            sweepAfter(Duration.ofHours(30));
-        } else {
-            catalog.send(Operation.DROP_TABLE, "t", "");
-            catalog.send(Operation.UNDROP_TABLE, "t", "");
-        }
-        catalog.get(catalog.owner, Operation.DROP_TABLE, "stays", Map.of("purgeRequested", "true"));
-
-        catalog.advance(Duration.ofHours(30));
-        sweepAsRestored();
-
-        assertThat(catalog.files).contains(file.location());
-        assertThat(catalog.files.contains(own.location())).isEqualTo(lost);
-    }
-
     @Test
-    void norIfAnotherLocationHasBeenPutFirst() {
+    void aLostDepartureIsFoundThoughAnotherLocationHasBeenPutFirst() {
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
         catalog.append("t");
         String list = catalog.load("t").currentSnapshot().manifestListLocation();
@@ -201,7 +156,7 @@ class FilesOfABackupTest {
     }
 
     @Test
-    void norDoesALaterDepartureMakeItForgetTheOneThatItHasLost() {
+    void aLaterDepartureDoesNotMakeARestoredClusterForgetTheOneThatItHasLost() {
         sweepAfter(Duration.ZERO);
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
         String register = "{\"name\": \"copy\", \"metadata-location\": \"%s\"}"

@@ -172,7 +172,7 @@ class JanitorTest {
     }
 
     @Test
-    void aPurgeSparesOnlyTheFilesThatANewTableInItsPlaceNames() {
+    void aPurgeSparesADirectoryThatANewTableHasTaken() {
         String home = catalog.warehouse + "/rates";
         DataFile reused = fileAt(home + "/part-0.parquet");
         DataFile left = fileAt(home + "/part-1.parquet");
@@ -182,11 +182,11 @@ class JanitorTest {
 
         sweepAfter(Duration.ofHours(26));
 
-        assertThat(catalog.files).contains(reused.location()).doesNotContain(left.location());
+        assertThat(catalog.files).contains(reused.location(), left.location());
     }
 
     @Test
-    void aPurgeSparesAFileThatATableElsewhereHasTakenUntilThatIsPurgedToo() {
+    void aFileThatATableElsewhereHasTakenStaysThoughThatIsPurgedToo() {
         DataFile taken = fileAt(catalog.warehouse + "/landing/day=1/part-0.parquet");
         createWith("old", Map.of("write.data.path", catalog.warehouse + "/landing"), taken);
         purge("old");
@@ -199,7 +199,7 @@ class JanitorTest {
         purge("elsewhere");
         purge("third");
         sweepAfter(Duration.ofHours(26));
-        assertThat(catalog.files).isEmpty();
+        assertThat(catalog.files).containsExactly(taken.location());
     }
 
     @Test

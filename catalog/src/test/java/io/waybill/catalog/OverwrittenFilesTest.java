@@ -101,7 +101,7 @@ class OverwrittenFilesTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesThePurgeOfATableThatSharesItDeleteSuchAManifest(boolean surveyedByAnEarlierRelease) {
+    void aPurgeSparesAManifestThatARegisteredTableHadStagedInItsDirectory(boolean surveyedByAnEarlierRelease) {
         String path = other.location() + "/staged.avro";
         ManifestFile staged = stagedAt(path, Lake.file(table));
         other.newFastAppend().appendManifest(staged).commit();
@@ -113,7 +113,8 @@ class OverwrittenFilesTest extends OnOneTable {
             long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
             List<Edit> edits = new ArrayList<>(List.of(new Edit.Delete(new byte[] {'L', 0})));
             Footprint.removal(catalog.ledger.rows(), id).stream()
-                    .filter(edit -> new String(((Edit.Delete) edit).key(), UTF_8).contains(other.location()))
+                    .filter(edit ->
+                            edit instanceof Edit.Delete row && new String(row.key(), UTF_8).contains(other.location()))
                     .forEach(edits::add);
             catalog.ledger.propose(new Command(null, List.of(), edits)).join();
         }
@@ -124,7 +125,7 @@ class OverwrittenFilesTest extends OnOneTable {
         catalog.advance(Duration.ofHours(30));
         catalog.owner.sweep(_ -> true);
 
-        assertThat(catalog.files).contains(path).doesNotContain(theirs.location());
+        assertThat(catalog.files).contains(path);
     }
 
     @Test

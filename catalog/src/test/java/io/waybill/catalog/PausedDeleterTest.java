@@ -39,6 +39,8 @@ class PausedDeleterTest {
         append("elsewhere");
         String metadata = catalog.load("elsewhere").metadataFileLocation();
         catalog.send(Operation.DROP_TABLE, "elsewhere", "");
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner.sweep(_ -> true);
         dropOldForADay();
 
         Reply reply = whilePausedAt(file.location(), Duration.ofHours(1), () -> register(metadata));
@@ -66,7 +68,7 @@ class PausedDeleterTest {
 
     /** Its request may have left it before it was killed. */
     @Test
-    void norDoesANodeThatStartsAgainFreeTheFile() {
+    void aNodeThatStartsAgainDoesNotFreeTheFileThatItWasDeleting() {
         dropOldForADay();
 
         Reply reply = whilePausedAt(file.location(), Duration.ofHours(1), () -> {
@@ -82,7 +84,7 @@ class PausedDeleterTest {
         append("old");
         catalog.get(catalog.owner, Operation.DROP_TABLE, "old", Map.of("purgeRequested", "true"));
         catalog.advance(Duration.ofHours(26));
-        catalog.create("new", shared);
+        catalog.create("new", Map.of());
     }
 
     private Reply whilePausedAt(String doomed, Duration pause, Supplier<Reply> request) {

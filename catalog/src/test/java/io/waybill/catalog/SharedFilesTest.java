@@ -4,6 +4,7 @@ import static io.waybill.catalog.Lake.assertHolds;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import java.time.Duration;
@@ -88,7 +89,6 @@ class SharedFilesTest {
 
     @Test
     void aPurgeSparesAFileThatATableOfTheFirstReleaseTookFromElsewhere() {
-        DataFile other = append("original", Lake.file(original));
         Table taker = create("taker");
         append("taker", file);
         DataFile own = append("taker", Lake.file(taker));
@@ -97,7 +97,9 @@ class SharedFilesTest {
         purgeOriginal();
 
         assertHolds(taker, file, own);
-        assertThat(catalog.files).doesNotContain(other.location());
+        assertThat(Uuids.tables(catalog.ledger.rows(), original.uuid().toString()))
+                .as("the purge is over")
+                .isEmpty();
     }
 
     @Test

@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Uuids;
+import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -24,6 +25,7 @@ import io.waybill.tables.manifest.ManifestListWriter;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SnapshotInfo;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,6 +47,7 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,7 +55,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a purge or an expiry must leave, and what an undrop or a register must find. */
 class SparedFilesTest extends OnOneTable {
@@ -89,7 +91,8 @@ class SparedFilesTest extends OnOneTable {
 
         purgeOld();
 
-        assertThat(catalog.files).contains(shared.location()).doesNotContain(own.location());
+        assertThat(catalog.files).contains(shared.location());
+        assertOldIsErased();
     }
 
     @ParameterizedTest
@@ -113,8 +116,7 @@ class SparedFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The purge waits for the next backup, and has forgotten by then what it spared")
-    void alsoIfThatNeighbourHasLostASnapshot() {
+    void aPurgeBesideABackupSparesADroppedNeighbourThatHasLostASnapshot() {
         long first = table.currentSnapshot().snapshotId();
         land(Prepared.append(table, Lake.file(table)));
         table.expireSnapshots().expireSnapshotId(first).commit();
@@ -140,23 +142,66 @@ class SparedFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A neighbour that lacks a list may name anything, and the purge is not run again")
-    void aPurgeEndsBesideATableThatItsEngineHasPurged() {
+    void aPurgeSparesADirectoryThatAnErasedTableOnceShared() {
         land(Prepared.append(table, shared));
-        String list = table.currentSnapshot().manifestListLocation();
-        catalog.get(catalog.owner, Operation.DROP_TABLE, "old", Map.of("purgeRequested", "true"));
-        catalog.advance(Duration.ofHours(12));
         call(Operation.DROP_TABLE, "");
-        catalog.io.deleteFile(list);
+        sweepAfter(Duration.ofHours(26));
 
-        sweepAfter(Duration.ofHours(14));
-        sweepAfter(Duration.ofDays(3));
+        purgeOld();
 
-        assertThat(catalog.files).doesNotContain(own.location());
+        assertThat(catalog.files).contains(shared.location(), own.location());
+        assertOldIsErased();
     }
 
     @Test
-    @ExpectedToFail("A purge waits for the next backup only if a neighbour has lost a snapshot or is a copy")
+    void aPurgeReadsNoFileOfANeighbourAndDeletesInTheDirectoriesThatItNeverShared() {
+        DataFile apart = catalog.newFile(0);
+        catalog.create("apart", Map.of("write.data.path", catalog.warehouse + "/data"))
+                .newFastAppend()
+                .appendFile(apart)
+                .commit();
+        Table neighbour = catalog.create("neighbour", Map.of());
+        neighbour.newFastAppend().appendFile(catalog.newFile(0)).commit();
+        String list = catalog.load("apart").currentSnapshot().manifestListLocation();
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "apart", Map.of("purgeRequested", "true"));
+        catalog.advance(Duration.ofHours(26));
+        catalog.reads.clear();
+
+        catalog.owner.sweep(Chore.DROPS, _ -> true);
+
+        assertThat(catalog.files).contains(apart.location()).doesNotContain(list);
+        assertThat(catalog.reads).noneMatch(file -> file.startsWith(neighbour.location()));
+    }
+
+    /** That release left no trace of a neighbour that it had erased, except for this row. */
+    @Test
+    void aPurgeThatAnEarlierReleasePostponedDeletesNothing() {
+        long id = Names.tableId(catalog.ledger.rows().get(Names.key(TableIdentifier.of(TestCatalog.NAMESPACE, "old"))));
+        Edit postponed = new Edit.Put(RowKind.DROPPED_AT.of(id).tag('p').pack(), new byte[] {1});
+        catalog.ledger.propose(new Command(null, List.of(), List.of(postponed))).join();
+
+        purgeOld();
+
+        assertThat(catalog.files).contains(own.location());
+        assertOldIsErased();
+    }
+
+    @Test
+    void expiryStillDeletesForATableThatWasRegisteredOverItself() {
+        registerAgain();
+        sweepAfter(Duration.ofHours(26));
+        call(Operation.APPEND, appendOf(Lake.file(table)));
+        String list = catalog.load(NAME.name()).currentSnapshot().manifestListLocation();
+        call(Operation.APPEND, appendOf(Lake.file(table)));
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"waybill.expire.enabled\": \"true\"}}");
+
+        sweepAfter(Duration.ofDays(6));
+        sweepAfter(Duration.ofHours(2));
+
+        assertThat(catalog.files).doesNotContain(list);
+    }
+
+    @Test
     void aPurgeSparesStatisticsThatANeighbourHadInABackup() {
         long snapshot = table.currentSnapshot().snapshotId();
         table.updateStatistics()
@@ -346,7 +391,7 @@ class SparedFilesTest extends OnOneTable {
 
         assertThat(catalog.files).contains(shared.location());
         sweepAfter(Duration.ofHours(24));
-        assertThat(catalog.files).as("once the hold has ended").doesNotContain(shared.location(), own.location());
+        assertThat(catalog.files).as("once the hold has ended").contains(shared.location());
     }
 
     @Test
@@ -424,25 +469,27 @@ class SparedFilesTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aTableThatLeftLongAgoStopsAPurgeBesideItOnlyIfTheyShareAFile(boolean share) {
-        table.newFastAppend().appendFile(share ? shared : Lake.file(old)).commit();
+    void aTableThatLeftLongAgoStopsAPurgeOnlyIfTheyShareADirectory(boolean share) {
+        table.newFastAppend().appendFile(Lake.file(share ? old : table)).commit();
         call(Operation.UNREGISTER_TABLE, "");
         sweepAfter(Duration.ofHours(26));
 
         purgeOld();
 
-        assertThat(catalog.files.contains(shared.location())).isEqualTo(share);
+        assertThat(catalog.files.contains(own.location())).isEqualTo(share);
     }
 
-    @Test
-    void aTableThatLeftAndCameBackIsPurgedLikeAnyOther() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableThatLeftAndCameBackIsPurgedOnlyIfItHadBeenErasedMeanwhile(boolean erased) {
         TableMetadata left = TestCatalog.metadata(catalog.send(Operation.UNREGISTER_TABLE, "old", ""));
+        sweepAfter(Duration.ofHours(erased ? 26 : 1));
         TestCatalog.metadata(register(left.metadataFileLocation()));
         sweepAfter(Duration.ofHours(26));
 
         purge("copy");
 
-        assertThat(catalog.files).doesNotContain(own.location());
+        assertThat(catalog.files.contains(own.location())).isEqualTo(!erased);
     }
 
     @Test
@@ -529,6 +576,10 @@ class SparedFilesTest extends OnOneTable {
 
     private Reply register(String file) {
         return call(Operation.REGISTER_TABLE, "{\"name\": \"copy\", \"metadata-location\": \"%s\"}".formatted(file));
+    }
+
+    private void assertOldIsErased() {
+        assertThat(Uuids.tables(catalog.ledger.rows(), old.uuid().toString())).isEmpty();
     }
 
     private void purgeOld() {

@@ -100,19 +100,9 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         transaction.delete(Footprint.unknownKey(tableId)); // Nothing needs to know its files any more.
     }
 
-    /** Notes that its purge has left files until every backup that is held is younger than this. */
-    public Edit postponement(long nowMillis) {
-        return new Edit.Put(postponedKey(), new Packer().number(nowMillis).pack());
-    }
-
-    /** When its purge last did so, or 0. */
-    public long postponedAtMillis(Rows rows) {
-        byte[] row = rows.get(postponedKey());
-        return row == null ? 0 : new Unpacker(row).number();
-    }
-
-    private byte[] postponedKey() {
-        return RowKind.DROPPED_AT.of(tableId).tag('p').pack();
+    /** Whether an earlier release put its purge off, which it did only for a table that shared a directory. */
+    public boolean wasPostponed(Rows rows) {
+        return rows.get(RowKind.DROPPED_AT.of(tableId).tag('p').pack()) != null;
     }
 
     public boolean isFinal(Rows rows) {

@@ -246,11 +246,8 @@ final class Attempt {
             transaction.requireFit();
             DeletionLocks marks = new DeletionLocks(ledger);
             tips.keySet()
-                    .forEach(lane -> marks.admit(
-                            requireNonNull(drafts.get(lane)).restsOn(),
-                            beganMillis,
-                            transaction::require,
-                            transaction::delete));
+                    .forEach(lane ->
+                            marks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
             rebased = drafts.values().stream().anyMatch(Draft::isRebased);
             Lane first = targets.getFirst().lane();
             return new Decision(

@@ -21,45 +21,54 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
-import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries out deferred deletions. Each marks its files in the log, and then asks whether another table can name them. */
+/**
+ * Deletes the files that the catalog has put off deleting, when the {@link Janitor} finds them due. Apart from a commit
+ * that removes what it wrote for a failed attempt, nothing else in the catalog deletes a table's files. There are two kinds:
+ *
+ * <ul>
+ *   <li>A purge takes the files that a dropped table names, in those of its own directories that no other table has
+ *       ever shared.
+ *   <li>{@link Garbage} is what the catalog itself wrote and no version names any more. It goes unless its table has a copy.
+ * </ul>
+ *
+ * <p>Both take {@link DeletionLocks} through the log first, and only then ask the {@link Footprint} index. So a table
+ * that gains a file is either seen there, or has its commit refused.
+ */
 final class Deleter {
-    /** To purge in a directory, the catalog reads all that its other tables name. Beyond this it leaves it alone. */
-    private static final int MAX_NEIGHBOURS = 100;
-
     private static final Duration SURVEY_PER_SWEEP = Duration.ofSeconds(15);
     private static final Logger LOG = LoggerFactory.getLogger(Deleter.class);
 
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Warehouse warehouse;
-    private final DeletionLocks marks;
+    private final DeletionLocks locks;
     private final Departures departures;
-    private long nextMark;
+    private long nextLock;
 
     Deleter(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
-        this.marks = new DeletionLocks(ledger);
+        this.locks = new DeletionLocks(ledger);
         this.departures = new Departures(ledger, warehouse);
     }
 
@@ -68,8 +77,8 @@ final class Deleter {
         return Footprints.survey(ledger, warehouse, SURVEY_PER_SWEEP);
     }
 
-    void forgetOldMarks() {
-        nextMark = marks.forgetOld(nextMark);
+    void forgetOldLocks() {
+        nextLock = locks.forgetOld(nextLock);
     }
 
     /** Ends a dropped table's day of grace. */
@@ -89,36 +98,14 @@ final class Deleter {
         Transaction transaction = new Transaction(ledger.rows());
         // A backup from before the drop has the table under its name, so others' purges must go on sparing it.
         if (table == null
-                || Math.max(dropped.atMillis(), dropped.postponedAtMillis(ledger.rows())) >= BackupHolds.horizon(ledger)
+                || dropped.atMillis() >= BackupHolds.horizon(ledger)
                 || !transaction.exists(dropped.key())
                 || !dropped.isFinal(ledger.rows())
                 || isCopyWithGarbage(tableId)) {
             return;
         }
-        boolean gone = false;
-        if (dropped.purge()) {
-            List<String> directories = purgeable(table);
-            boolean held = mayHarmBackup(table, neighbours(table, directories));
-            Purge purge = new Purge(
-                    warehouse,
-                    marks,
-                    directories,
-                    () -> neighbours(table, directories),
-                    held ? BackupHolds.horizon(ledger) : Long.MAX_VALUE);
-            gone = purge.run(table, MetadataFiles.unlogged(ledger.rows(), tableId));
-            // At least once, since the hold may also be keeping a dropped neighbour.
-            if (purge.mustRunAgain() || (held && dropped.postponedAtMillis(ledger.rows()) == 0)) {
-                transaction.edit(List.of(dropped.postponement(ledger.now())));
-                Parallel.await(ledger.propose(transaction.command(null)));
-                return;
-            }
-            if (!gone) {
-                LOG.info(
-                        "The purge of {} spared files that are not its own, or that another table may name",
-                        MetadataJson.quote(table.definition().metadata().location()));
-            }
-        }
-        if (Dropped.hasDeparted(ledger.rows(), tableId) && sharesFiles(table)) {
+        boolean gone = dropped.purge() && purge(dropped, table);
+        if (Dropped.hasDeparted(ledger.rows(), tableId) && mayShareFiles(table)) {
             transaction.edit(Footprint.departure(ledger.rows(), tableId));
         }
         if (!gone) {
@@ -140,7 +127,7 @@ final class Deleter {
     /** Deletes files that the catalog wrote, unless a registered copy of their table may name them. */
     void delete(List<Garbage> due) {
         List<Garbage> files = due.stream()
-                .filter(file -> !marks.isPaused(Locations.directoryOf(file.location())))
+                .filter(file -> !locks.isPaused(Locations.directoryOf(file.location())))
                 .toList();
         Map<Map.Entry<Long, String>, Boolean> left = new HashMap<>();
         List<Garbage> unshared = files.stream()
@@ -151,7 +138,7 @@ final class Deleter {
                                 it -> mayHaveLeftBeforeRestore(it.getKey(), file.tableUuid(), List.of(it.getValue()))))
                 .toList();
         Stream<String> directories = files.stream().map(file -> Locations.directoryOf(file.location()));
-        marks.during(directories, Lists.transform(unshared, Garbage::location), warehouse, delete -> {
+        locks.during(directories, Lists.transform(unshared, Garbage::location), warehouse, delete -> {
             if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
                 return; // A table has just been registered. The next sweep reads it first.
             }
@@ -182,17 +169,17 @@ final class Deleter {
                         || !Uuids.tables(ledger.rows(), uuid).contains(tableId));
     }
 
-    /** Whether a table that is leaving has files that those which stay could delete. */
-    private boolean sharesFiles(TableState table) {
-        Set<Long> ids = new TreeSet<>(
-                Uuids.tables(ledger.rows(), table.definition().metadata().uuid()));
-        ids.addAll(Footprint.neighbours(ledger.rows(), table.id(), MAX_NEIGHBOURS));
-        ids.remove(table.id());
-        return ids.size() > MAX_NEIGHBOURS
-                || Purge.couldHarm(table, read(ids.stream()), ledger.rows(), warehouse)
-                // Last, since an expiry may come in between.
-                || ((!ids.isEmpty() || Footprint.hasAdopted(ledger.rows(), table.id()))
-                        && mayNameOthersGarbage(table.id()));
+    /** Whether a table that is leaving may have files that those which stay could delete. */
+    private boolean mayShareFiles(TableState table) {
+        return hasCopy(table)
+                || Footprint.directories(ledger.rows(), table.id()).stream()
+                        .anyMatch(directory -> Footprint.isShared(ledger.rows(), directory, table.id()))
+                || (Footprint.hasAdopted(ledger.rows(), table.id()) && mayNameOthersGarbage(table.id()));
+    }
+
+    private boolean hasCopy(TableState table) {
+        return Uuids.tables(ledger.rows(), table.definition().metadata().uuid()).stream()
+                .anyMatch(id -> id != table.id());
     }
 
     /** A backup's hold can keep garbage for longer than its table, so this asks the garbage and not the neighbours. */
@@ -219,60 +206,36 @@ final class Deleter {
         return found.get();
     }
 
-    private List<String> purgeable(TableState table) {
-        List<String> directories = List.copyOf(table.definition().territory().directories());
-        if (mayHaveLeftBeforeRestore(table.id(), table.definition().metadata().uuid(), directories)) {
-            return List.of();
-        }
-        return directories.stream()
-                .filter(directory -> isReadableWhole(directory, table))
-                .toList();
-    }
-
-    /**
-     * A neighbour that has lost snapshots may have named other files when the newest backup was saved. So may any copy,
-     * whose earlier metadata files are the table's too.
-     */
-    private boolean mayHarmBackup(TableState table, List<TableState> neighbours) {
-        String uuid = table.definition().metadata().uuid();
-        return BackupHolds.any(ledger)
-                && neighbours.stream()
-                        .anyMatch(it -> it.head().snapshotsAdded()
-                                        > it.list(ListKind.SNAPSHOTS).size()
-                                || it.definition().metadata().uuid().equalsIgnoreCase(uuid));
-    }
-
-    private boolean isReadableWhole(String directory, TableState table) {
-        Set<Long> users = Footprint.tablesIn(ledger.rows(), directory, MAX_NEIGHBOURS);
-        if (users.size() <= MAX_NEIGHBOURS && !users.contains(Footprint.DEPARTED)) {
+    /** Returns whether all of the table's files are gone. */
+    private boolean purge(Dropped dropped, TableState table) {
+        List<String> own = table.definition().territory().directories();
+        boolean sparesAll = dropped.wasPostponed(ledger.rows())
+                || mayHaveLeftBeforeRestore(
+                        table.id(), table.definition().metadata().uuid(), own);
+        Supplier<List<String>> unshared = () -> sparesAll ? List.of() : unsharedDirectories(table);
+        if (new Purge(warehouse, locks, unshared).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()))) {
             return true;
         }
-        LOG.warn(
-                "The purge of table {} spares a directory that it shares with over {} tables, or with one that has left",
-                table.id(),
-                MAX_NEIGHBOURS);
+        List<String> spared = new ArrayList<>(own);
+        spared.removeAll(unshared.get());
+        LOG.info(
+                "The purge of {} has left files. It spared these directories, which another table may share: {}",
+                MetadataJson.quote(table.definition().metadata().location()),
+                spared.stream().map(MetadataJson::quote).toList());
         return false;
     }
 
-    /** Two tables that are both being purged do not keep each other's files. */
-    private List<TableState> neighbours(TableState table, List<String> directories) {
+    private List<String> unsharedDirectories(TableState table) {
         Parallel.await(ledger.sync());
-        // These first: a survey enters a table under its directories before it takes it from there.
-        Set<Long> ids = new TreeSet<>(Footprint.anywhere(ledger.rows()));
-        directories.forEach(directory -> ids.addAll(Footprint.tablesIn(ledger.rows(), directory, Integer.MAX_VALUE)));
-        ids.addAll(Uuids.tables(ledger.rows(), table.definition().metadata().uuid()));
-        List<TableState> neighbours =
-                read(ids.stream().filter(id -> id != table.id() && !Dropped.isBeingPurged(ledger.rows(), id)));
-        // Afterwards, since one that was erased before it could be read has left only this trace.
-        if (directories.stream()
-                .anyMatch(directory -> Footprint.tablesIn(ledger.rows(), directory, Integer.MAX_VALUE)
-                        .contains(Footprint.DEPARTED))) {
-            throw new UnavailableException("A table has left a directory that is being purged");
+        // This comes first, since a survey enters a table under its directories before it ends the doubt.
+        if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
+            throw new UnavailableException("A table has just been registered, and the next sweep reads it first");
         }
-        return neighbours;
-    }
-
-    private List<TableState> read(Stream<Long> tableIds) {
-        return tableIds.map(pipeline::committed).filter(Objects::nonNull).toList();
+        if (hasCopy(table) || Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
+            return List.of();
+        }
+        return table.definition().territory().directories().stream()
+                .filter(directory -> !Footprint.isShared(ledger.rows(), directory, table.id()))
+                .toList();
     }
 }

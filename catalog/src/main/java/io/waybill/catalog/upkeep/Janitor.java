@@ -44,8 +44,8 @@ public final class Janitor {
     private static final Duration MENDING_PER_SWEEP = Duration.ofSeconds(15);
     private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
     private static final int ROWS_PER_COMMAND = 64;
-    /** The owner of this name, which is no table's, removes old deletion marks. */
-    private static final TableIdentifier MARKS = TableIdentifier.of("marks");
+    /** The owner of this name, which is no table's, removes old deletion locks. */
+    private static final TableIdentifier LOCKS = TableIdentifier.of("marks");
 
     private static final Logger LOG = LoggerFactory.getLogger(Janitor.class);
 
@@ -69,7 +69,7 @@ public final class Janitor {
     public void sweep(Chore chore, Predicate<TableIdentifier> owns) {
         Parallel.await(ledger.sync());
         if (ledger.possibleLagMillis() > 0 || ledger.standstillMillis() > 0) {
-            return; // Garbage and deletion marks would be dated in the past.
+            return; // Garbage and deletion locks would be dated in the past.
         }
         // A restored cluster's deletions wait, with the rows that list them.
         if (chore == Chore.UPKEEP) {
@@ -131,10 +131,10 @@ public final class Janitor {
         }
     }
 
-    /** One job has all of a directory's files, since two that marked it at once would leave it marked for long. */
+    /** One job has all of a directory's files, since two that locked it at once would leave it locked for long. */
     private void collectGarbage(Predicate<TableIdentifier> owns) {
-        if (owns.test(MARKS)) {
-            deleter.forgetOldMarks();
+        if (owns.test(LOCKS)) {
+            deleter.forgetOldLocks();
             // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
             var _ = deleter.prepare();
         }

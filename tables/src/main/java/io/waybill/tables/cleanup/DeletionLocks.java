@@ -34,11 +34,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps a deletion apart from a change that brings in the same path. A path is marked through the log before the deleter
- * looks for tables that name it, and the mark is a condition of each such change. So the change either lands in time to
- * be seen, or meets the mark. A register brings in too many files for that, and rests on the marks of their directories.
+ * Keeps a deletion apart from a change that brings in the same path. A path is locked through the log before the deleter
+ * looks for tables that name it, and the lock is a condition of each such change. So the change either lands in time to
+ * be seen, or meets the lock. A register brings in too many files for that, and rests on the locks of their directories.
  *
- * <p>A mark holds the time until which its path may be deleted. If its deleter outlives that, or gets no answer,
+ * <p>A lock holds the time until which its path may be deleted. If its deleter outlives that, or gets no answer,
  * the files are among the {@link UnfinishedDeletions}.
  */
 public record DeletionLocks(Ledger ledger) {
@@ -51,12 +51,12 @@ public record DeletionLocks(Ledger ledger) {
     private static final long PAUSE_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final int MAX_TRIES = 5;
     private static final int TRIES_PER_FILE = 3;
-    private static final int MARKS_PER_SCAN = 50_000;
-    private static final int MARKS_PER_COMMAND = 1000;
+    private static final int LOCKS_PER_SCAN = 50_000;
+    private static final int LOCKS_PER_COMMAND = 1000;
     private static final Pattern VECTOR_OFFSET = Pattern.compile("#\\d+$");
 
-    /** @param untilMillis 0 if the path has no mark */
-    private record Mark(long path, long untilMillis) {
+    /** @param untilMillis 0 if the path has no lock */
+    private record Lock(long path, long untilMillis) {
         Condition isUnchanged() {
             return untilMillis == 0 ? new Condition.Absent(key(path)) : new Condition.StartsWith(key(path), row());
         }
@@ -74,23 +74,19 @@ public record DeletionLocks(Ledger ledger) {
      * Gives a change its conditions, and fails it if one of its files may have gone since it looked.
      *
      * @param beganMillis the ledger's time before the change first asked storage for anything
-     * @param deletions is given the rows that the change must remove
      */
-    public void admit(
-            Collection<String> paths, long beganMillis, Consumer<Condition> conditions, Consumer<byte[]> deletions) {
-        Supplier<UnfinishedDeletions> unfinished =
-                Suppliers.memoize(() -> new UnfinishedDeletions(ledger.rows(), ledger.now(), false));
+    public void admit(Collection<String> paths, long beganMillis, Consumer<Condition> conditions) {
+        Supplier<UnfinishedDeletions> unfinished = Suppliers.memoize(this::unfinished);
         for (String path : paths) {
-            Mark mark = read(hash(path));
-            if (mark.untilMillis >= beganMillis) {
+            Lock lock = read(hash(path));
+            if (lock.untilMillis >= beganMillis) {
                 throw new UnavailableException(
                         "The catalog is deleting at " + path + ", or has just done so. Try again");
             }
-            if (mark.untilMillis != 0) {
+            if (lock.untilMillis != 0) {
                 unfinished.get().refuse(path);
-                deletions.accept(Reprieves.key(mark.path));
             }
-            conditions.accept(mark.isUnchanged());
+            conditions.accept(lock.isUnchanged());
         }
     }
 
@@ -111,16 +107,13 @@ public record DeletionLocks(Ledger ledger) {
         return note != null && new Unpacker(note).fixed() > ledger.now();
     }
 
-    /**
-     * With the {@link Reprieves}, which a register cannot end one by one. A batch that is missing here, since it is
-     * younger than its marks' time, is covered by those.
-     */
+    /** A batch that is missing here, since its locks have yet to run out, is covered by those. */
     public UnfinishedDeletions unfinished() {
-        return new UnfinishedDeletions(ledger.rows(), ledger.now(), true);
+        return new UnfinishedDeletions(ledger.rows(), ledger.now());
     }
 
     /**
-     * Marks some paths, and runs work that may delete there. A deletion that fails may still be on its way, so the marks
+     * Locks some paths, and runs work that may delete there. A deletion that fails may still be on its way, so the locks
      * of its file and its directory then last a whole lease more.
      *
      * @param files all that it may delete. Each, or its directory, is among the paths
@@ -133,10 +126,10 @@ public record DeletionLocks(Ledger ledger) {
         }
         for (int tries = 0; tries < MAX_TRIES; tries++) {
             long start = currentMillis();
-            List<Mark> before = hashes.stream().map(this::read).toList();
-            // Always a new value, so that of two deleters neither ends the other's mark.
-            List<Mark> held = moved(before, until -> Math.max(start + LEASE_MILLIS, until + 1));
-            Mark first = held.getFirst();
+            List<Lock> before = hashes.stream().map(this::read).toList();
+            // Always a new value, so that of two deleters neither ends the other's lock.
+            List<Lock> held = moved(before, until -> Math.max(start + LEASE_MILLIS, until + 1));
+            Lock first = held.getFirst();
             Edit.Put running = UnfinishedDeletions.row(start + LEASE_MILLIS, first.path ^ first.untilMillis, files);
             if (replace(before, held, List.of(running))) {
                 Batch batch = new Batch(start, Set.copyOf(hashes), warehouse);
@@ -151,47 +144,47 @@ public record DeletionLocks(Ledger ledger) {
         throw new UnavailableException("Another node is deleting in the same place");
     }
 
-    private void release(List<Mark> before, List<Mark> held, Set<Long> inDoubt, List<Edit> over) {
+    private void release(List<Lock> before, List<Lock> held, Set<Long> inDoubt, List<Edit> over) {
         long end = currentMillis();
         // The last try of one that failed may have been sent long after the batch began.
-        List<Mark> after = before.stream()
-                .map(mark -> new Mark(
-                        mark.path, Math.max(mark.untilMillis, inDoubt.contains(mark.path) ? end + LEASE_MILLIS : end)))
+        List<Lock> after = before.stream()
+                .map(lock -> new Lock(
+                        lock.path, Math.max(lock.untilMillis, inDoubt.contains(lock.path) ? end + LEASE_MILLIS : end)))
                 .toList();
         if (!replace(held, after, over)) {
             var _ = replace(List.of(), List.of(), over);
         }
     }
 
-    /** Removes some of the marks that no commit can need any more. Returns where the next call goes on, 0 at first. */
+    /** Removes some of the locks that no commit can need any more. Returns where the next call goes on, 0 at first. */
     public long forgetOld(long from) {
         long longAgo = ledger.now() - KEPT_MILLIS;
-        List<Mark> seen = new ArrayList<>();
+        List<Lock> seen = new ArrayList<>();
         ledger.rows().scan(key(from), prefix().packEnd(), (key, row) -> {
-            seen.add(new Mark(ByteBuffer.wrap(key).getLong(1), new Unpacker(row).fixed()));
-            return seen.size() < MARKS_PER_SCAN;
+            seen.add(new Lock(ByteBuffer.wrap(key).getLong(1), new Unpacker(row).fixed()));
+            return seen.size() < LOCKS_PER_SCAN;
         });
         UnfinishedDeletions unfinished = unfinished();
-        List<Mark> old = seen.stream()
-                .filter(mark -> mark.untilMillis < longAgo && !unfinished.contains(mark.path))
+        List<Lock> old = seen.stream()
+                .filter(lock -> lock.untilMillis < longAgo && !unfinished.contains(lock.path))
                 .toList();
-        for (List<Mark> some : Lists.partition(old, MARKS_PER_COMMAND)) {
+        for (List<Lock> some : Lists.partition(old, LOCKS_PER_COMMAND)) {
             var _ = replace(some, moved(some, _ -> 0), List.of());
         }
-        return seen.size() < MARKS_PER_SCAN ? 0 : seen.getLast().path;
+        return seen.size() < LOCKS_PER_SCAN ? 0 : seen.getLast().path;
     }
 
-    /** The deletions under one set of marks. */
+    /** The deletions under one set of locks. */
     private final class Batch {
         private final long startMillis;
-        private final Set<Long> marked;
+        private final Set<Long> locked;
         private final Warehouse warehouse;
         private final Set<String> failed = ConcurrentHashMap.newKeySet();
         private final Queue<Edit> edits = new ConcurrentLinkedQueue<>();
 
-        Batch(long startMillis, Set<Long> marked, Warehouse warehouse) {
+        Batch(long startMillis, Set<Long> locked, Warehouse warehouse) {
             this.startMillis = startMillis;
-            this.marked = marked;
+            this.locked = locked;
             this.warehouse = warehouse;
         }
 
@@ -199,15 +192,12 @@ public record DeletionLocks(Ledger ledger) {
         void delete(String file) {
             byte[] unanswered = UnfinishedDeletions.unansweredKey(hash(file));
             for (int tries = 1; !tryToDelete(file, tries == TRIES_PER_FILE); tries++) {
-                if (marked.contains(hash(file))) {
+                if (locked.contains(hash(file))) {
                     edits.add(new Edit.Put(unanswered, new byte[0]));
                 }
             }
-            if (ledger.rows().get(Reprieves.key(hash(file))) != null) {
-                edits.add(new Edit.Delete(Reprieves.key(hash(file))));
-            }
-            // One without a mark of its own is the catalog's, and nobody writes its name again.
-            if (!marked.contains(hash(file)) && ledger.rows().get(unanswered) != null) {
+            // One without a lock of its own is the catalog's, and nobody writes its name again.
+            if (!locked.contains(hash(file)) && ledger.rows().get(unanswered) != null) {
                 edits.add(new Edit.Delete(unanswered));
             }
         }
@@ -250,17 +240,17 @@ public record DeletionLocks(Ledger ledger) {
         }
     }
 
-    private static List<Mark> moved(List<Mark> marks, LongUnaryOperator until) {
-        return marks.stream()
-                .map(mark -> new Mark(mark.path, until.applyAsLong(mark.untilMillis)))
+    private static List<Lock> moved(List<Lock> locks, LongUnaryOperator until) {
+        return locks.stream()
+                .map(lock -> new Lock(lock.path, until.applyAsLong(lock.untilMillis)))
                 .toList();
     }
 
-    private boolean replace(List<Mark> from, List<Mark> to, List<Edit> others) {
+    private boolean replace(List<Lock> from, List<Lock> to, List<Edit> others) {
         Command command = new Command(
                 null,
-                from.stream().map(Mark::isUnchanged).toList(),
-                Stream.concat(to.stream().map(Mark::edit), others.stream()).toList());
+                from.stream().map(Lock::isUnchanged).toList(),
+                Stream.concat(to.stream().map(Lock::edit), others.stream()).toList());
         return Parallel.await(ledger.propose(command)) instanceof Verdict.Applied;
     }
 
@@ -269,9 +259,9 @@ public record DeletionLocks(Ledger ledger) {
         return ledger.now();
     }
 
-    private Mark read(long path) {
+    private Lock read(long path) {
         byte[] row = ledger.rows().get(key(path));
-        return new Mark(path, row == null ? 0 : new Unpacker(row).fixed());
+        return new Lock(path, row == null ? 0 : new Unpacker(row).fixed());
     }
 
     /** A commit names a deletion vector by its file and its offset there. */

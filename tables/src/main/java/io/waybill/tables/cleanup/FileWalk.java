@@ -24,8 +24,6 @@ final class FileWalk {
     private final Consumer<String> dataFiles;
     private final Consumer<String> metadataFiles;
     private Set<String> lastManifests = Set.of();
-    private long nextOrdinal;
-    private boolean metMissingFile;
     private boolean metUnreadableFile;
 
     FileWalk(Warehouse warehouse, Consumer<String> dataFiles, Consumer<String> metadataFiles) {
@@ -46,22 +44,13 @@ final class FileWalk {
                 .toList();
     }
 
-    /** Goes through the snapshots that no earlier version had. */
-    void advanceTo(TableState table) {
-        table.list(ListKind.SNAPSHOTS).streamFrom(nextOrdinal).forEach(entry -> {
-            visit(SnapshotInfo.of(entry));
-            nextOrdinal = entry.ordinal() + 1;
-        });
+    void visit(TableState table) {
+        table.list(ListKind.SNAPSHOTS).streamFrom(0).map(SnapshotInfo::of).forEach(this::visit);
     }
 
     /** Whether it has met a file that exists but cannot be read, such as an encrypted one. */
     boolean metUnreadableFile() {
         return metUnreadableFile;
-    }
-
-    /** Whether it has seen all that the table names. A file that is gone may be brought back. */
-    boolean isComplete() {
-        return !metUnreadableFile && !metMissingFile;
     }
 
     private void visit(SnapshotInfo snapshot) {
@@ -85,7 +74,6 @@ final class FileWalk {
             boolean missing =
                     warehouse.contains(location) && Locations.isStorable(location) && !warehouse.exists(location);
             metUnreadableFile |= !missing;
-            metMissingFile |= missing;
         }
     }
 }

@@ -13,17 +13,15 @@ import java.util.Set;
 
 /**
  * The files whose deletion may still be on its way: storage did not answer it, or its node has not been heard of since
- * its marks ran out. Storage may carry out such a request however late it comes, so no table gains these files.
+ * its locks ran out. Storage may carry out such a request however late it comes, so no table gains these files.
  */
 public final class UnfinishedDeletions {
     private final Rows rows;
     private final boolean hasUnanswered;
-    private final boolean hasReprieves;
     private final Set<Long> ofBatches = new HashSet<>();
 
-    UnfinishedDeletions(Rows rows, long nowMillis, boolean withReprieves) {
+    UnfinishedDeletions(Rows rows, long nowMillis) {
         this.rows = rows;
-        this.hasReprieves = withReprieves && Reprieves.any(rows);
         this.hasUnanswered =
                 !new Condition.Empty(prefix().fixed(Long.MAX_VALUE).pack(), prefix().packEnd()).holds(rows);
         rows.scan(prefix().pack(), prefix().fixed(nowMillis).pack(), (_, row) -> {
@@ -57,13 +55,11 @@ public final class UnfinishedDeletions {
     }
 
     public boolean contains(String file) {
-        return (hasUnanswered || hasReprieves || !ofBatches.isEmpty()) && contains(DeletionLocks.hash(file));
+        return (hasUnanswered || !ofBatches.isEmpty()) && contains(DeletionLocks.hash(file));
     }
 
     boolean contains(long path) {
-        return ofBatches.contains(path)
-                || (hasUnanswered && rows.get(unansweredKey(path)) != null)
-                || (hasReprieves && rows.get(Reprieves.key(path)) != null);
+        return ofBatches.contains(path) || (hasUnanswered && rows.get(unansweredKey(path)) != null);
     }
 
     private static Packer prefix() {

@@ -2,7 +2,6 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -13,15 +12,13 @@ import io.waybill.tables.files.Locations;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * An index from directories to the tables that have ever had files in them or below. Before it deletes one table's
- * files, the catalog finds here which other tables might name them.
+ * An index from directories to the tables that have ever had files in them or below. Every commit enters its files'
+ * directories in the same command, so the catalog learns here, without reading a manifest, whether a directory is shared.
  */
 public final class Footprint {
     /** Stands for any directory: a table is entered here until its manifests have been read. */
@@ -30,8 +27,11 @@ public final class Footprint {
     /** The same for good: the table has a list or manifest that the catalog cannot read. */
     private static final String UNREADABLE = "!";
 
-    /** Stands for the tables that have left the catalog with files which they share with a table that stays. */
-    public static final long DEPARTED = 0;
+    /** Stands for unregistered tables that shared a directory. They live on elsewhere, so nothing is deleted there. */
+    private static final long DEPARTED = 0;
+
+    /** Stands for any erased table that shared a directory, which rules out a purge there. */
+    private static final long ERASED = Long.MAX_VALUE;
 
     /** The row that says that every table has been entered. */
     public static byte[] completeKey() {
@@ -85,9 +85,9 @@ public final class Footprint {
         add(rows, tableId, UNREADABLE, Use.WRITTEN);
     }
 
-    /** The tables that may name any file, since they have not been read in full. */
-    public static Set<Long> anywhere(Rows rows) {
-        return Sets.union(unknown(rows, Integer.MAX_VALUE), tablesIn(rows, UNREADABLE, Integer.MAX_VALUE));
+    /** Whether any other table may name any file, since it has a list or manifest that the catalog cannot read. */
+    public static boolean anotherIsUnreadable(Rows rows, long tableId) {
+        return isShared(rows, UNREADABLE, tableId);
     }
 
     /** Whether a table came with lists, by a register or an upgrade. */
@@ -144,10 +144,13 @@ public final class Footprint {
         }
     }
 
-    /** Takes a table out of the index. */
+    /** Takes a table out of the index, and leaves {@link #ERASED} in the directories that it has shared. */
     public static List<Edit> removal(Rows rows, long tableId) {
         List<Edit> edits = new ArrayList<>();
         RowKind.FOOTPRINT.forEach(rows, tableId, (key, _) -> edits.add(new Edit.Delete(key.rest())));
+        directories(rows, tableId).stream()
+                .filter(directory -> isShared(rows, directory, tableId))
+                .forEach(directory -> edits.add(entry(ERASED, directory)));
         return edits;
     }
 
@@ -167,9 +170,13 @@ public final class Footprint {
 
     /** Enters it for a whole directory. */
     public static Edit departureFrom(String directory) {
+        return entry(DEPARTED, directory);
+    }
+
+    private static Edit entry(long tableId, String directory) {
         return new Edit.Put(
-                key(DEPARTED, directory, Use.WRITTEN),
-                new Packer().number(DEPARTED).pack());
+                key(tableId, directory, Use.WRITTEN),
+                new Packer().number(tableId).pack());
     }
 
     /** The directories under which a table is entered. */
@@ -196,7 +203,7 @@ public final class Footprint {
     }
 
     /** The tables that may have files in a directory or below it. The search stops once it has over {@code limit}. */
-    public static Set<Long> tablesIn(Rows rows, String directory, int limit) {
+    private static Set<Long> tablesIn(Rows rows, String directory, int limit) {
         Set<Long> tables = new HashSet<>();
         collect(rows, below(directory), tables, limit);
         for (String parent = parentOf(directory); !parent.isEmpty(); parent = parentOf(parent)) {
@@ -205,15 +212,9 @@ public final class Footprint {
         return tables;
     }
 
-    /** The other tables that may have files in a table's directories. The search stops once it has over {@code limit}. */
-    public static Set<Long> neighbours(Rows rows, long tableId, int limit) {
-        Set<Long> tables = new TreeSet<>();
-        for (Iterator<String> rest = directories(rows, tableId).iterator();
-                rest.hasNext() && tables.size() <= limit; ) {
-            tables.addAll(tablesIn(rows, rest.next(), limit + 2));
-            tables.removeAll(List.of(tableId, DEPARTED));
-        }
-        return tables;
+    /** Whether another table has ever been entered under a directory, below it or above it. */
+    public static boolean isShared(Rows rows, String directory, long tableId) {
+        return tablesIn(rows, directory, 1).stream().anyMatch(id -> id != tableId);
     }
 
     /** That no table has had files in a directory or below it. */
@@ -234,6 +235,7 @@ public final class Footprint {
             collect(rows, exactly(directory), tables, Integer.MAX_VALUE);
             collect(rows, exactly(parentOf(directory)), tables, Integer.MAX_VALUE);
         }
+        tables.remove(ERASED);
         return tables;
     }
 
