@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
-import org.apache.iceberg.GenericBlobMetadata;
-import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
@@ -216,19 +213,6 @@ class StalePlansTest extends OnOneTable {
         tidy.commitTransaction();
 
         assertThat(table.specs()).containsOnlyKeys(1);
-    }
-
-    @Test
-    void statisticsThatPyIcebergCannotLoadAreRefused() {
-        long id = land(Prepared.append(table)).snapshot().snapshotId();
-        var blob = new GenericBlobMetadata("presto-sum-data-size-bytes-v1", id, 1, List.of(1), Map.of());
-        var file = new GenericStatisticsFile(id, Lake.write(table), 1, 1, List.of(blob));
-
-        assertRefused(
-                commit(Prepared.of(
-                        table, t -> t.updateStatistics().setStatistics(file).commit())),
-                400,
-                "PyIceberg");
     }
 
     @ParameterizedTest

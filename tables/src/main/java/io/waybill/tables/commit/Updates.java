@@ -1,5 +1,6 @@
 package io.waybill.tables.commit;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -64,8 +65,7 @@ public final class Updates {
             case MetadataUpdate.RemoveSnapshotRef ref -> draft.removeRef(ref.name());
             case MetadataUpdate.RemoveSnapshots remove -> removed.addAll(remove.snapshotIds());
             case MetadataUpdate.SetStatistics set -> {
-                SnapshotRules.check(set.statisticsFile());
-                String json = StatisticsFileParser.toJson(renumber(set.statisticsFile(), renumbered));
+                String json = StatisticsFileParser.toJson(asListed(set.statisticsFile(), renumbered));
                 Footprint.addFile(draft, set.statisticsFile().path());
                 draft.setStatistics(ListKind.STATISTICS, set.snapshotId(), json);
             }
@@ -162,9 +162,10 @@ public final class Updates {
         return Redefinition.apply(before, formatVersion, defining);
     }
 
-    private static StatisticsFile renumber(StatisticsFile file, Map<Long, SnapshotInfo> renumbered) {
+    /** With its snapshots' true sequence numbers, and without an engine's own blobs, which the file's footer still names. */
+    private static StatisticsFile asListed(StatisticsFile file, Map<Long, SnapshotInfo> renumbered) {
         List<BlobMetadata> blobs = new ArrayList<>();
-        for (BlobMetadata blob : file.blobMetadata()) {
+        for (BlobMetadata blob : Iterables.filter(file.blobMetadata(), SnapshotRules::mayBeListed)) {
             SnapshotInfo source = renumbered.get(blob.sourceSnapshotId());
             blobs.add(
                     source == null

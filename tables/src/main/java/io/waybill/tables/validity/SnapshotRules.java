@@ -7,7 +7,6 @@ import java.util.Map;
 import org.apache.iceberg.BlobMetadata;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
-import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.puffin.StandardBlobTypes;
 
 /** What readers and later writers need of a snapshot's summary and statistics. */
@@ -27,14 +26,9 @@ public final class SnapshotRules {
 
     private SnapshotRules() {}
 
-    public static void check(StatisticsFile statistics) {
-        for (BlobMetadata blob : statistics.blobMetadata()) {
-            if (!BLOB_TYPES.contains(blob.type())) {
-                throw Refusal.badRequest(
-                        "PyIceberg cannot load a table with statistics of the type %s. The Puffin spec has %s"
-                                .formatted(blob.type(), BLOB_TYPES));
-            }
-        }
+    /** PyIceberg loads no table whose metadata names a blob of a type that the Puffin spec lacks. */
+    public static boolean mayBeListed(BlobMetadata blob) {
+        return BLOB_TYPES.contains(blob.type());
     }
 
     public static void check(Map<String, String> summary) {
