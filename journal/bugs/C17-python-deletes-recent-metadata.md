@@ -6,4 +6,4 @@
 - **Fix:** our catalog class deletes none. The catalog does.
 - **Test:** `test_a_commit_deletes_no_metadata_file_that_the_table_keeps`.
 - **Cost:** none.
-- **Left:** stock PyIceberg still does it.
+- **Later:** such a table [gets a file for every version](KW6-metadata-log-starts-again.md), which stops stock PyIceberg too.

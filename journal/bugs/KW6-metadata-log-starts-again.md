@@ -5,9 +5,12 @@
   DuckDB takes the last entry from before that time, and fails if there is none.
 - **Also shows** in stock PyIceberg with `delete-after-commit`, which deletes the files that have left the log, and, to the tester `t3-clients`, a model, in Spark's `rewrite_table_path`,
   whose `start_version` must be in the log.
-- **No fix is possible** while an append writes no file. DuckDB's 2.0 branch, too, reads the last entry at or before a time. So for a time in a gap, a log gives an earlier file, a later one, or
+- **Fix, for tables that ask:** with `write.metadata.delete-after-commit.enabled` or `waybill.full-metadata-log.enabled`, every version gets a file. We had
+  taken the saving for a property of the catalog, and it can be one of each table. Such a table's appends write all of its history, as on a plain catalog.
+  The first property needs no second switch, because stock PyIceberg deletes what leaves the log. Its spellings of true, such as `yes`, count too.
+- **No fix is possible for the others,** whose appends write no file. DuckDB's 2.0 branch, too, reads the last entry at or before a time. So for a time in a gap, a log gives an earlier file, a later one, or
   none, and it can say "none" only by having no earlier entry with its true date. Each other log puts a silent wrong answer in the place of a loud failure.
-- **Tried:** keeping the earlier files. The test below then passes, and `MetadataTimesTest.theMetadataLogNeverLeadsToAnOlderTableThanThereWas` fails.
+- **Tried:** keeping the earlier files. The log then keeps what a reader loaded, and `MetadataTimesTest.theMetadataLogNeverLeadsToAnOlderTableThanThereWas` fails.
 
 | A log that | Would |
 | --- | --- |
@@ -19,4 +22,4 @@
 
 A file cannot be written on demand, since DuckDB reads it from storage.
 
-- **Test:** `MisleadingAnswersTest.theMetadataLogKeepsAVersionThatAReaderLoaded`, expected to fail.
+- **Tests:** `MetadataLogTest`, and `test_a_commit_deletes_no_metadata_file_that_the_table_keeps` with stock PyIceberg.

@@ -12,7 +12,7 @@
 | Rows doubled after registering a table that PyIceberg had rewritten | Its DELETED entry names the snapshot that added the file | Any such entry in a snapshot's own manifest counts |
 | After one commit from a fast clock, a read "as of now" missed later appends | The log took the time of a snapshot that followed its parent | The log takes the node's own time |
 
-- **Tests:** `GainedFilesTest` and `SnapshotLogTest.theyAreLoggedByTheCatalogsOwnClockAllTheSame`. The stall has none.
+- **Tests:** `GainedFilesTest` and `SnapshotLogTest.aFastClockDatesNothingInTheFuture`. The stall has none.
 - **Cost:** each commit reads one more note twice. For a day after a gain or a register, it also looks each of its files up once more.
 
 The tester `t-late2`, a model, then found four faults in those fixes.

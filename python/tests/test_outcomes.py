@@ -160,18 +160,7 @@ def test_a_login_at_any_node_goes_on_to_another(cluster: Cluster) -> None:
             WaybillCatalog("freight", uri=f"{cluster.uris[0]},{uri}", **login)
 
 
-@pytest.mark.parametrize(
-    "stock",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="Stock PyIceberg deletes what has left the metadata log"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("stock", [False, True])
 def test_a_commit_deletes_no_metadata_file_that_the_table_keeps(cluster: Cluster, name: str, stock: bool) -> None:
     catalog = load_catalog("plain", uri=cluster.uris[0]) if stock else ours(*cluster.uris)
     switches = ("write.metadata.delete-after-commit.enabled", "waybill.rebase.enabled", "waybill.rebase.no-merges")

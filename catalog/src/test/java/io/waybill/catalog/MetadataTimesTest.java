@@ -50,7 +50,8 @@ class MetadataTimesTest {
         catalog.advance(Duration.ofHours(1));
 
         TableMetadata table = catalog.load("t");
-        assertThat(table.lastUpdatedMillis()).isEqualTo(table.currentSnapshot().timestampMillis());
+        assertThat(table.lastUpdatedMillis())
+                .isLessThanOrEqualTo(table.currentSnapshot().timestampMillis());
     }
 
     @Test

@@ -10,7 +10,6 @@ import java.util.Map;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -38,20 +37,6 @@ class MisleadingAnswersTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The metadata log starts again after each version that has no file")
-    void theMetadataLogKeepsAVersionThatAReaderLoaded() {
-        call(Operation.APPEND, appendOf(file(table)));
-        String loaded = catalog.load(NAME.name()).metadataFileLocation();
-        for (int i = 0; i < 6; i++) {
-            call(Operation.APPEND, appendOf(file(table)));
-        }
-
-        assertThat(catalog.load(NAME.name()).previousFiles())
-                .extracting(MetadataLogEntry::file)
-                .contains(loaded);
-    }
-
-    @Test
     void aStatusDoesNotShowWhichRunsAForeignTableHas() {
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
         ObjectNode run = appendOf(file(other));
@@ -63,7 +48,7 @@ class MisleadingAnswersTest extends OnOneTable {
     }
 
     @Test
-    void butAWriterWhoseTableWasReplacedIsToldOfAConflict() {
+    void aWriterWhoseTableWasReplacedIsToldOfAConflict() {
         Table dropped = table;
         recreate(2);
 

@@ -116,7 +116,6 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Only main's log says when a snapshot landed")
     void alsoThatOfABranch() {
         catalog.io.deleteFile(manifestDatedAhead("audit"));
         restore();
@@ -165,7 +164,6 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A rollback moves the time in main's log, which is taken for the time that its head landed")
     void aRollbackToASnapshotThatIsDatedAheadIsSearchedToo() {
         String lost = manifestDatedAhead("main");
         long ahead = table.currentSnapshot().snapshotId();

@@ -8,47 +8,94 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.time.Duration;
 import java.util.List;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The times and the log by which readers travel back. */
 class SnapshotLogTest extends OnOneTable {
-    @Test
-    void theCatalogsSnapshotsFollowOneFromAFastClock() {
-        ObjectNode fast = Prepared.append(table, file(table)).request();
-        snapshotIn(fast)
-                .put(
-                        "timestamp-ms",
-                        catalog.ledger.now() + Duration.ofMinutes(4).toMillis());
-        metadata(call(Operation.COMMIT_TABLE, fast));
-        appendOne();
-        appendOne();
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "audit"})
+    void snapshotsAfterOneFromAFastClockHaveRisingTimes(String branch) {
+        commitFromAFastClock(branch);
+        for (int i = 0; i < 3; i++) {
+            json(call(Operation.APPEND, appendOf(file(table)).put("branch", branch)));
+        }
 
         assertThat(catalog.load(NAME.name()).snapshots())
                 .map(Snapshot::timestampMillis)
-                .hasSize(3)
+                .hasSize(4)
                 .isSorted()
                 .doesNotHaveDuplicates();
     }
 
-    @Test
-    void theyAreLoggedByTheCatalogsOwnClockAllTheSame() {
-        ObjectNode fast = Prepared.append(table, file(table)).request();
-        snapshotIn(fast)
-                .put(
-                        "timestamp-ms",
-                        catalog.ledger.now() + Duration.ofMinutes(4).toMillis());
-        metadata(call(Operation.COMMIT_TABLE, fast));
-        catalog.advance(Duration.ofMinutes(1));
-        catalog.ledger.sync().join();
-        appendOne();
-        catalog.ledger.sync().join();
+    /** DuckDB goes back to an older version while the table's last update lies in the future. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFastClockDatesNothingInTheFuture(boolean nextIsStandard) {
+        commitFromAFastClock("main");
+        if (nextIsStandard) {
+            land(Prepared.append(table, file(table)));
+        } else {
+            appendOne();
+        }
 
-        assertThat(catalog.load(NAME.name()).snapshotLog().getLast().timestampMillis())
-                .isLessThanOrEqualTo(catalog.ledger.now());
+        TableMetadata loaded = catalog.load(NAME.name());
+        long now = System.currentTimeMillis();
+        assertThat(loaded.lastUpdatedMillis()).isLessThanOrEqualTo(now);
+        // Each of the two snapshots may have been put a millisecond after the one before.
+        assertThat(loaded.snapshots()).map(Snapshot::timestampMillis).allMatch(time -> time <= now + 2);
+        assertThat(SnapshotUtil.snapshotIdAsOfTime(catalog.table(NAME.name(), "reader"), now + 2))
+                .isEqualTo(loaded.currentSnapshot().snapshotId());
+    }
+
+    @Test
+    void aSnapshotFromASlowClockKeepsItsTime() {
+        ObjectNode slow = Prepared.append(table, file(table)).request();
+        long sent = catalog.ledger.now() - 30_000;
+        snapshotIn(slow).put("timestamp-ms", sent);
+
+        assertThat(metadata(call(Operation.COMMIT_TABLE, slow))
+                        .currentSnapshot()
+                        .timestampMillis())
+                .isEqualTo(sent);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, true", "3600, false"})
+    void aRegisteredTableIsDatedAheadOnlyAsFarAsReadersRequire(int leadSeconds, boolean isCurrent) {
+        appendOne();
+        long ahead = catalog.ledger.now() + 1000L * leadSeconds;
+        ObjectNode file =
+                (ObjectNode) json(call(Operation.UNREGISTER_TABLE, "")).get("metadata");
+        file.put("last-updated-ms", ahead);
+        ((ObjectNode) file.at("/snapshot-log/0")).put("timestamp-ms", ahead);
+        String location = table.location() + "/metadata/ahead.metadata.json";
+        catalog.io.addFile(location, file.toString().getBytes(UTF_8));
+        registerUnderItsName(location);
+        appendOne();
+
+        assertThat(catalog.load(NAME.name()).lastUpdatedMillis())
+                .isBetween(ahead - 60_000, isCurrent ? System.currentTimeMillis() : ahead);
+    }
+
+    private void commitFromAFastClock(String branch) {
+        ObjectNode fast = Prepared.of(
+                        table,
+                        t -> t.newFastAppend()
+                                .appendFile(file(t))
+                                .toBranch(branch)
+                                .commit())
+                .request();
+        snapshotIn(fast).put("timestamp-ms", catalog.ledger.now() + 30_000);
+        metadata(call(Operation.COMMIT_TABLE, fast));
+        table.refresh();
     }
 
     @Test

@@ -27,14 +27,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.TypeUtil;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
 public final class Snapshots {
+    /** How far snapshots that come within one millisecond may push each other's times ahead of the clock. */
     private static final long MAX_LEAD_MILLIS = 2_000;
-
-    /** A parent that is dated further ahead is not followed, or one wrong clock would date all its descendants. */
-    private static final long MAX_WRITERS_LEAD_MILLIS = 300_000;
 
     private final Manifests manifests;
     private final ManifestMerger merger;
@@ -66,8 +67,18 @@ public final class Snapshots {
         return manifests;
     }
 
-    /** Adds a snapshot unchanged. */
-    public void admit(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
+    /**
+     * Adds a snapshot as its writer built it, unless it is dated in the future. Readers who go by time would miss it and
+     * all its descendants until then, so it gets the time of its commit.
+     */
+    public void admit(Draft draft, SnapshotInfo sent, List<Manifest> list, Files files) {
+        long latest = sent.timestampMillis() <= draft.timeMillis()
+                ? draft.timeMillis()
+                : timeOf(draft, draft.lineage().snapshot(sent.parentId()));
+        add(draft, sent.timestampMillis() <= latest ? sent : sent.datedAt(latest), list, files);
+    }
+
+    private void add(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
         draft.addSnapshot(snapshot, files.source);
         Stream.concat(files.added.stream(), files.manifests.keySet().stream())
                 .forEach(file -> Footprint.addFile(draft, file));
@@ -103,7 +114,7 @@ public final class Snapshots {
 
         List<Manifest> list = new ArrayList<>();
         content.created().forEach(manifest -> list.add(manifest.addedBy(sent.id(), sequenceNumber)));
-        for (Manifest manifest : content.mayMerge() ? merger.shorten(draft, sent.id(), kept, uploads) : kept) {
+        for (Manifest manifest : content.isOnHead() ? merger.shorten(draft, sent.id(), kept, uploads) : kept) {
             boolean merged = manifest.sequenceNumber() == Manifest.UNASSIGNED;
             list.add(merged ? manifest.addedBy(sent.id(), sequenceNumber) : manifest);
         }
@@ -121,16 +132,15 @@ public final class Snapshots {
                 sent.id(),
                 parent == null ? null : parent.snapshot().id(),
                 sequenceNumber,
-                after(parent, timeOf(draft)),
+                timeOf(draft, parent == null ? null : parent.snapshot()),
                 Summaries.under(
                         parent == null ? null : parent.snapshot(), sent, created, list.size() - created, replaced),
                 manifests.newLocation(table, "snap"),
-                schemaOf(draft, sent),
+                schemaOf(draft, sent, content.isOnHead()),
                 formatVersion >= 3 ? draft.nextRowId() : null,
                 addedRows,
                 null);
-        admit(draft, snapshot, list, files);
-        draft.logAt(snapshot.id(), timeOf(draft));
+        add(draft, snapshot, list, files);
         if (replaced > 0) {
             retire(draft, snapshot, Delta.without(parentList, list));
         }
@@ -167,25 +177,41 @@ public final class Snapshots {
     }
 
     /**
-     * Later than the snapshot before, since time travel and expiry tell snapshots apart by time, and clocks differ. Past
-     * 1,000 commits a second they share a millisecond, so as not to run into the future.
+     * The catalog's time, but later than the parent and than main's last move, since time travel and expiry tell snapshots
+     * apart by time. Past 1,000 commits a second they share a millisecond, so as not to run into the future. A parent
+     * that is dated further ahead, as a registered one may be, is not followed.
      */
-    private static long timeOf(Draft draft) {
-        long last = draft.base().loggedAtMillis();
-        return Math.max(draft.timeMillis(), last < draft.timeMillis() + MAX_LEAD_MILLIS ? last + 1 : last);
+    private static long timeOf(Draft draft, @Nullable SnapshotInfo parent) {
+        long limit = draft.timeMillis() + MAX_LEAD_MILLIS;
+        long last = Math.max(
+                draft.base().loggedAtMillis(),
+                parent != null && parent.timestampMillis() <= limit ? parent.timestampMillis() : 0);
+        return Math.max(draft.timeMillis(), last < limit ? last + 1 : last);
     }
 
-    /** The draft has the whole request's definition, and a later step of it may have changed the schema. */
-    private static int schemaOf(Draft draft, SnapshotInfo sent) {
+    /**
+     * ClickHouse reads a file with the schema of the snapshot that added it, so a snapshot keeps its writer's schema. It
+     * takes the current one only if its parent may be newer than its writer saw, and that schema only adds columns, so
+     * that time travel shows those columns of its parent's rows.
+     */
+    private static int schemaOf(Draft draft, SnapshotInfo sent, boolean mayHaveNewerParent) {
+        Schema current = draft.definition().metadata().schema();
         Integer id = sent.schemaId();
-        return id != null && !draft.isRebased() && draft.definition().schema(id) != null
-                ? id
-                : draft.definition().metadata().currentSchemaId();
+        Schema written = id == null || id == current.schemaId()
+                ? null
+                : draft.definition().schema(id);
+        return written == null || (mayHaveNewerParent && onlyAddsColumns(written, current))
+                ? current.schemaId()
+                : written.schemaId();
     }
 
-    private static long after(@Nullable Listed parent, long ownMillis) {
-        long parents = parent == null ? 0 : parent.snapshot().timestampMillis();
-        return parents > ownMillis && parents < ownMillis + MAX_WRITERS_LEAD_MILLIS ? parents + 1 : ownMillis;
+    private static boolean onlyAddsColumns(Schema before, Schema after) {
+        return TypeUtil.indexById(before.asStruct()).values().stream().allMatch(column -> {
+            NestedField now = after.findField(column.fieldId());
+            return now != null
+                    && now.name().equals(column.name())
+                    && (column.type().isNestedType() || column.type().equals(now.type()));
+        });
     }
 
     /** Gives a range of row ids to each data manifest that has none, and returns how many that took. */

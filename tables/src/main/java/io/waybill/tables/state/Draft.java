@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
@@ -32,8 +33,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The next version of a table while a commit builds it. It keeps the table consistent; its callers decide what is allowed. */
 public final class Draft {
-    /** Iceberg's readers reject logs that step back by more than a minute, so no writer's clock is trusted further. */
+    /** A node's clock that is further ahead of the ledger's time is taken for wrong. */
     private static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
+
+    /** Iceberg's readers reject a table whose {@code last-updated-ms} is over a minute before an entry of its logs. */
+    private static final long MAX_LOG_LEAD_MILLIS = 59_000;
 
     /** Far enough from overflow that no later commit gets there by counting. */
     private static final long MAX_COUNTER = 1L << 62;
@@ -66,6 +70,7 @@ public final class Draft {
     private long nextRowId;
     private long snapshotsAdded;
     private long loggedAtMillis;
+    private long newestEntryMillis;
     private long adoptedAtMillis;
     private @Nullable SnapshotInfo lastAdded;
     private boolean mainMoved;
@@ -238,13 +243,8 @@ public final class Draft {
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))
                         + counter(requireNonNullElse(snapshot.addedRows(), 0L)));
-        logAt(snapshot.id(), snapshot.timestampMillis());
+        added.put(snapshot.id(), Math.min(snapshot.timestampMillis(), nowMillis + MAX_CLOCK_LEAD_MILLIS));
         lastAdded = snapshot;
-    }
-
-    /** When a new snapshot counts as current from, should main move to it. */
-    public void logAt(long snapshotId, long atMillis) {
-        added.put(snapshotId, Math.min(atMillis, nowMillis + MAX_CLOCK_LEAD_MILLIS));
     }
 
     /** Neither counter ever falls. */
@@ -328,12 +328,14 @@ public final class Draft {
 
     public void logSnapshot(long snapshotId, long atMillis) {
         loggedAtMillis = Math.max(loggedAtMillis, atMillis);
+        newestEntryMillis = Math.max(newestEntryMillis, atMillis);
         mainMoved &= !Objects.equals(headOf(SnapshotRef.MAIN_BRANCH), snapshotId);
         String json = "{\"timestamp-ms\":" + atMillis + ",\"snapshot-id\":" + snapshotId + "}";
         lists.add(ListKind.SNAPSHOT_LOG, snapshotId, json.getBytes(UTF_8));
     }
 
     public void logMetadataFile(String file, long atMillis) {
+        newestEntryMillis = Math.max(newestEntryMillis, atMillis);
         String json = "{\"timestamp-ms\":" + atMillis + ",\"metadata-file\":" + MetadataJson.quote(file) + "}";
         lists.add(ListKind.METADATA_LOG, Receipt.NO_SNAPSHOT, json.getBytes(UTF_8));
     }
@@ -353,8 +355,6 @@ public final class Draft {
         }
         // A version that only records a file shows the table as it was.
         boolean changed = !rows.edits().all().isEmpty();
-        long updatedAtMillis =
-                adoptedFile != null ? adoptedAtMillis : Math.max(changed ? timeMillis : 0, base.updatedAtMillis());
         Long main = headOf(SnapshotRef.MAIN_BRANCH);
         if (mainMoved && main != null) {
             logMain(main);
@@ -373,7 +373,7 @@ public final class Draft {
                     .forEach(entry -> MetadataFiles.rememberUnlogged(rows, tableId, entry.field("metadata-file")));
             trimMetadataLog(0);
         }
-        boolean fits = withFile && fitsInFile();
+        boolean fits = (withFile || MetadataFiles.areWantedForEveryVersion(definition())) && fitsInFile();
         // A change that adds no snapshot lands without its file, since it may be the one that shortens the history.
         if (withFile && !fits && (!changed || lastAdded != null)) {
             throw FileLimit.exceeded();
@@ -388,7 +388,7 @@ public final class Draft {
                 lastSequenceNumber,
                 nextRowId,
                 snapshotsAdded,
-                Math.max(updatedAtMillis, loggedAtMillis),
+                updatedAtMillis(changed),
                 loggedAtMillis,
                 file,
                 file != null ? nowMillis : base.filedAtMillis(),
@@ -402,6 +402,12 @@ public final class Draft {
             uploads.putShared(newFile, () -> MetadataJson.file(table));
         }
         return table;
+    }
+
+    /** It goes by the catalog's clock, since DuckDB takes a version that is dated ahead for one that it may not see yet. */
+    private long updatedAtMillis(boolean changed) {
+        long own = adoptedFile != null ? Math.min(adoptedAtMillis, timeMillis) : changed ? timeMillis : 0;
+        return Longs.max(own, base.updatedAtMillis(), newestEntryMillis - MAX_LOG_LEAD_MILLIS);
     }
 
     private void logMain(long snapshotId) {

@@ -7,17 +7,20 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.validity.PropertyRules;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /** Names metadata files so that a receipt is enough to find one again. */
@@ -28,7 +31,21 @@ public final class MetadataFiles {
     /** As catalogs and Hadoop tables name them: {@code 00042-UUID.metadata.json} and {@code v42.metadata.json}. */
     private static final Pattern NUMBERED = Pattern.compile("v?0*(\\d{1,9})[-.].*");
 
+    /**
+     * Keeps the metadata log free of gaps, so that DuckDB finds the version at which its transaction began. It is off by
+     * default, since each append then writes all of the table's history. Turn it on where DuckDB, or Spark's {@code
+     * rewrite_table_path}, reads beside the append endpoint. See journal/bugs/KW6-metadata-log-starts-again.md.
+     */
+    private static final String FULL_LOG = "waybill.full-metadata-log.enabled";
+
     private MetadataFiles() {}
+
+    /** A client that deletes the files which leave the metadata log would take them all at a gap, so its table has none. */
+    static boolean areWantedForEveryVersion(Definition table) {
+        Map<String, String> properties = table.metadata().properties();
+        return PropertyRules.isTrue(properties.get(FULL_LOG))
+                || PropertyRules.isTrue(properties.get(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED));
+    }
 
     /** The number in a metadata file's name, or 0. */
     public static long numberOf(String location) {

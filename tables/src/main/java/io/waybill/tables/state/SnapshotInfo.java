@@ -63,6 +63,11 @@ public record SnapshotInfo(
         return id == null || id == Receipt.NO_SNAPSHOT ? null : id;
     }
 
+    public SnapshotInfo datedAt(long millis) {
+        return new SnapshotInfo(
+                id, parentId, sequenceNumber, millis, summary, manifestList, schemaId, firstRowId, addedRows, keyId);
+    }
+
     public boolean is(String operation) {
         return operation.equals(summary.get(OPERATION));
     }

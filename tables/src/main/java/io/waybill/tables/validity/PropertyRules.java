@@ -19,6 +19,7 @@ import org.apache.iceberg.MetricsModes;
 import org.apache.iceberg.RowLevelOperationMode;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.mapping.NameMappingParser;
+import org.jspecify.annotations.Nullable;
 
 /** Engines parse a table's properties each time that they use it, so one bad value stops them all. */
 public final class PropertyRules {
@@ -28,9 +29,12 @@ public final class PropertyRules {
     private static final Pattern ABSOLUTE = Pattern.compile("/|[A-Za-z][\\w+.-]*:/");
     private static final Consumer<String> TRUE_OR_FALSE = oneOf("true", "false");
 
-    /** Java takes any text, and PyIceberg these. */
+    /** Java takes any text for a boolean. PyIceberg takes these for true, and fails on all but them and their opposites. */
+    private static final List<String> TRUE = List.of("true", "yes", "on", "1", "t", "y");
+
     private static final Consumer<String> BOOLEAN =
-            oneOf("true", "false", "yes", "no", "on", "off", "1", "0", "t", "f", "y", "n");
+            oneOf(Stream.concat(TRUE.stream(), Stream.of("false", "no", "off", "0", "f", "n"))
+                    .toArray(String[]::new));
 
     private static final Map<String, Consumer<String>> COLUMN_RULES = Map.of(
             TableProperties.METRICS_MODE_COLUMN_CONF_PREFIX, MetricsModes::fromString,
@@ -39,6 +43,11 @@ public final class PropertyRules {
     private static final Map<String, Consumer<String>> RULES = rules();
 
     private PropertyRules() {}
+
+    /** Whether any of the libraries takes this value for true. */
+    public static boolean isTrue(@Nullable String value) {
+        return value != null && TRUE.contains(value.toLowerCase(Locale.ROOT));
+    }
 
     /** Refuses bad values, except those that were there before: a table must be able to correct them one by one. */
     public static void check(Map<String, String> before, Map<String, String> after) {

@@ -196,7 +196,7 @@ public final class Append implements Change {
                 draft,
                 draft.definition().formatVersion(),
                 parent,
-                new SnapshotInfo(snapshotId, null, 0, 0, own.summary, "", null, null, null, null),
+                new SnapshotInfo(snapshotId, null, 0, 0, own.summary, "", request.schemaId(), null, null, null),
                 new ManifestRebaser.Result(own.manifests, Listed.manifestsOf(parent), own.files.manifests()),
                 own.files,
                 uploads);

@@ -52,10 +52,11 @@ public final class ManifestRebaser {
      * The new snapshot's own manifests, and those of its new parent that it keeps.
      *
      * @param contents by path, those of its own that are at hand
-     * @param mayMerge not if it stays on its own parent, since its child may replace manifests in a way that cannot be moved
+     * @param isOnHead whether it goes on the branch's head, whatever its writer saw. One that stays on its own parent
+     *     merges no manifests, since its child may replace them in a way that cannot be moved
      */
     public record Result(
-            List<Manifest> created, List<Manifest> kept, Map<String, AvroFile> contents, boolean mayMerge) {
+            List<Manifest> created, List<Manifest> kept, Map<String, AvroFile> contents, boolean isOnHead) {
         public Result(List<Manifest> created, List<Manifest> kept, Map<String, AvroFile> contents) {
             this(created, kept, contents, true);
         }
