@@ -6,6 +6,7 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
+import io.waybill.tables.Invariant;
 import io.waybill.tables.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -76,6 +77,10 @@ public final class Transaction {
     }
 
     public Command command(Command.@Nullable Claim claim) {
+        // A client deletes its files at a refusal, so one that changed a table would break it.
+        Invariant.check(
+                claim == null || edits.isEmpty() || !(Outcome.read(claim.outcome()) instanceof Outcome.Refused),
+                "A refusal must change no row");
         return new Command(claim, conditions, edits);
     }
 

@@ -6,6 +6,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
+import io.waybill.tables.Invariant;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Head;
@@ -19,9 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt at a commit, once it is queued: it waits for its files and for its turn at the log, and proposes. Whoever makes one closes it, so that no failure leaves the steps behind it waiting. */
+/**
+ * One attempt at a commit, once it is queued: it waits for its files and for its turn at the log, and proposes. The
+ * request's thread runs it, and closes it so that no failure leaves the steps behind it waiting.
+ *
+ * <p>Its command requires the very version that it was built on, of each of its tables, and is proposed only once every
+ * file that it names is in storage.
+ */
 final class Step implements AutoCloseable {
     private static final int TRIES_AT_PLACES = 5;
     private static final ScopedValue<Queue<Runnable>> RELEASES = ScopedValue.newInstance();
@@ -85,6 +93,15 @@ final class Step implements AutoCloseable {
     void join(Lane lane, Lane.Tip tip, @Nullable TableState made) {
         TableState base = tip.table();
         Head head = base == null ? Head.NONE : base.head();
+        Invariant.check(!bases.containsKey(lane), "A step must join table %d only once", lane.tableId());
+        Invariant.check(
+                made == null || (made.id() == lane.tableId() && made.head().stamp() == stamp),
+                "A step must queue only a version that it made for table %d",
+                lane.tableId());
+        Invariant.check(
+                made == null || base == null || made.head().version() == head.version() + 1,
+                "A step must build directly on the version that it requires of table %d",
+                lane.tableId());
         transaction.require(head.isCurrent(lane.tableId()));
         bases.put(lane, head);
         if (tip.after() != null) {
@@ -162,6 +179,9 @@ final class Step implements AutoCloseable {
         if (!predecessorsProposed.stream().allMatch(CompletableFuture::join) || wouldUndoAQueue()) {
             return CompletableFuture.completedFuture(new Verdict.Stale());
         }
+        Invariant.check(
+                uploads.written().state() == Future.State.SUCCESS,
+                "A version's files must be in storage before it is proposed");
         CompletableFuture<Verdict> verdict = ledger.propose(command);
         release(true);
         return verdict;

@@ -1,6 +1,5 @@
 package io.waybill.tables.state;
 
-import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -8,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Invariant;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Uploads;
@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +61,7 @@ public final class Draft {
     /** By the id of each snapshot that it adds: the time for the snapshot log. */
     private final Map<Long, Long> added = new HashMap<>();
 
+    private final Set<Long> expired = new HashSet<>();
     private final Set<String> restsOn = new LinkedHashSet<>();
     private long version;
     private DraftLists lists;
@@ -125,7 +127,9 @@ public final class Draft {
 
     /** Gives a new table's first version, and so its metadata file, a number other than 1. */
     public void startAt(long firstVersion) {
-        checkState(isNew() && rows.edits().all().isEmpty() && firstVersion > 0);
+        Invariant.check(
+                isNew() && rows.edits().all().isEmpty() && firstVersion > 0,
+                "Only an untouched new table may choose its first version");
         version = firstVersion;
         lists = new DraftLists(tableId, version, null, rows);
     }
@@ -237,6 +241,7 @@ public final class Draft {
         if (snapshot.keyId() != null) {
             Footprint.addUnreadable(rows, tableId);
         }
+        Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), snapshot.json());
         lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source);
         raiseCounters(
@@ -287,6 +292,7 @@ public final class Draft {
             return;
         }
         Set<Long> gone = landed.stream().map(it -> it.receipt().snapshotId()).collect(Collectors.toSet());
+        expired.addAll(gone);
         gone.stream()
                 .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
                 .filter(key -> rows.get(key) != null)
@@ -394,6 +400,8 @@ public final class Draft {
                 file != null ? nowMillis : base.filedAtMillis(),
                 lists.firstOrdinals(),
                 lists.sizes());
+        VersionInvariants.checkCounters(base, head);
+        VersionInvariants.checkRefs(refs, expired);
         rows.put(Head.key(tableId), head.row());
         FormerHeads.note(this, baseRefs, touchedRefs);
         refs.compact();
