@@ -33,3 +33,31 @@ minutes against a dissenter. Both figures are judgments, not measurements.
 Doubting every leap would break the undecidable case above: the time that lags there must jump when the third voter
 returns. So only a time that a majority of wall clocks has agreed with is defended. A starting node inherits that from a
 running one, or two restarts on wrong clocks would carry the third along.
+
+## Every jump is distrusted
+
+Six expected failures had one cause: a jump of the clocks was believed, and counted as waiting. Each earlier fix had tried to tell a harmless jump from a
+harmful one. `StandstillWatch` had grown to a timer, a scan of the log's tail and a file on disk, and still missed an outage in which no command waited.
+
+| Option | Outcome |
+| --- | --- |
+| Keep telling a downtime from a standstill | Three rounds of fixes, each with a case left over |
+| Record every gap between two entries' dates | Not enough in principle: entries can be appended, and not committed, at short intervals |
+| Record from the last entry that the leader has applied, whenever that is over 5 minutes old | Chosen. It is six lines in `Sequencer`, and `StandstillWatch` is gone |
+| Ask storage's clock only when the voters disagree | Two wrong clocks that start before the third agree with each other, and so do all on one machine |
+| Have storage's clock confirm the time always | One wrong clock in storage would stop a running cluster |
+| Have it confirm only a jump of over 5 minutes | Chosen. A running cluster never asks |
+
+We had rejected both chosen options before, for their costs, and those are real. A cluster that is often stopped purges late, since only its running time counts.
+A storage clock that is behind stalls changes after a long stop. But both end by themselves or by setting a clock, and an expired key or a deleted file does not come back.
+
+Three things showed only while building it:
+
+- **A restored log must not begin while a jump is held back.** Its first entry's date is the bound below which unknown keys are refused. Dated at the backup's time, it would let
+  the lost keys land again. So a log without entries waits, reads included.
+- **Silent storage and storage without a clock differ.** Both used to be "no referee". Silence must confirm nothing, or an outage at a start would let any jump through. A FileIO that
+  cannot list can never confirm, so there the voters decide alone.
+- **The age of the last survey is no test for a pause.** With a long election timeout and a frozen voter, a survey takes seconds. `LeapWatch` compares the wall clock's lead over the
+  ledger's clock with the lead at the last survey but one, since a jump takes two. Reads wait for it, so one clock that leaps costs a delay and no 503.
+
+Checks on real processes can no longer reach a purge by restarting with later clocks. They need clocks that run fast, the monotonic one too.

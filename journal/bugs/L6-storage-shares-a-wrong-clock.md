@@ -33,3 +33,6 @@ cluster after each downtime. In the first two the ledger now knows that it may l
 For keys, the last two have no right answer in both worlds. For deletions they have one, which is to wait: each jump could be recorded
 [as a standstill](drop-that-waits-through-a-standstill.md). That is not built. It would put off deletions after every downtime, and a jump is also the only way in which
 the checks on real processes reach a purge, so those would all have to be rewritten first.
+
+**Since built,** along with storage's word on every long jump: [ledger-time.md](../ledger-time.md#every-jump-is-distrusted). The 503 of the first two cases is now the rule, and
+their tests require it.

@@ -4,4 +4,5 @@
 - **Showed:** a retry and a fresh key both got 422, as expired.
 - **Likely cause, by reading only:** storage's clock is asked only if the voters that answer disagree. If the two wrong ones are up for two surveys
   before the third, they agree, and the ledger's time jumps. `LedgerClock` has not changed since a9b2637.
-- **Open.** It would be the known issue of clocks that are all ahead, which `LedgerClockTest` shows.
+- **Fixed:** [a long jump needs storage's clock to agree](../ledger-time.md#every-jump-is-distrusted).
+  `WrongClocksTest.twoClocksThatAreAheadMoveNothingBeforeTheThirdVoterStarts` holds that race open.

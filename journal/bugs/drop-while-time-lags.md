@@ -12,4 +12,4 @@
   Changes that carry no time of their own, such as a stock client's drop, get 503 then too, and a keyed drop is purged late.
 - **Rejected:** refusing every change while in doubt, which would stop those right clusters altogether.
 - **Left:** clocks that are all behind, and are then put right, look exactly like machines that were suspended, after which a purge is rightly due.
-  `LedgerClockTest.clocksThatAreAllBehindAreKnownToLag` is expected to fail. Not counting any jump towards a grace would cover drops, and was not tried.
+  Drops are covered since [no jump counts towards a grace](../ledger-time.md#every-jump-is-distrusted). Keys are not.

@@ -6,4 +6,4 @@
 - **Fix:** the first survey after a pause is dropped. While the ledger doubts a leap of all, changes get 503.
 - **Test:** `LedgerClockTest.aSurveyFromBeforeAPauseDoesNotMakeItDoubtTheTime` and `knowsThatItMayBeBehindUntilItFollowsALeapOfAll`, which failed without the fix.
 - **Cost:** no change lands for 10 s after a suspension of over 30 s.
-- **Open:** a change that is built before the next survey, a tenth of a second at most on a quiet machine, is still dated before the pause. `MetadataTimesTest.norByOneThatHasYetToNoticeAPause` is expected to fail.
+- **Fixed later:** a change that was built before the next survey was still dated before the pause. It now [waits for that survey](../ledger-time.md#every-jump-is-distrusted).

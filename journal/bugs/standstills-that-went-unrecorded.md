@@ -20,6 +20,6 @@ These were listed from the code with that fix. The fixer `core`, a model, took t
 - **Fix:** the node's wall clock must agree too. A clean stop writes the last such index to `on-time`, and a start trusts no more than that.
 - **Test:** `StandstillTest.norIfItLandsAsASuspendedMachineResumes`. The script now undrops the table, and an acknowledged drop still loses its day in a clean downtime.
 - **Cost:** a downtime after a crash counts as a standstill whenever a command is among the log's last 1,000 ticks.
-- **Open:** an outage through which no command waited counts as a downtime if the nodes had no leader, or the next leader has just restarted. Every wait has then run its full time since its command was seen,
+- **Left open then:** an outage through which no command waited counts as a downtime if the nodes had no leader, or the next leader has just restarted. Every wait has then run its full time since its command was seen,
   but nobody could undrop. Only recording every downtime would cover it. That was not tried: a cluster that is often stopped would purge days late.
-  `StandstillTest.norAfterADayWithoutAMajorityInWhichNothingWaited` is expected to fail.
+  [Every jump is now recorded](../ledger-time.md#every-jump-is-distrusted), which replaced all of this.

@@ -42,7 +42,7 @@ public interface Ledger {
     /**
      * For how long {@link #now} has stood still, or 0 unless that is over ten seconds. It does while nothing can be
      * committed, though {@link #sync} may succeed. After a long one it stays above 0 until {@link Standstills} has that.
-     * It is also above 0 while the machines may have been suspended.
+     * It is also above 0 while the machines may have been paused or suspended.
      */
     default long standstillMillis() {
         return 0;
@@ -50,7 +50,7 @@ public interface Ledger {
 
     /**
      * How far {@link #now} is behind a time that may be the true one, or 0 unless that is over five minutes. After
-     * {@link #sync} it means that the ledger has stood still, or holds a jump back because clocks disagree. A wait that
+     * {@link #sync} it means that the ledger has stood still, or holds a jump back on which the clocks do not agree. A wait that
      * begins then is shorter by this much once the time catches up.
      */
     default long possibleLagMillis() {

@@ -9,8 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The long stretches in which the log could commit nothing. A command that waited through one keeps its
- * old date, though nobody saw it, and none could be undone meanwhile. So they count towards no wait before a deletion.
+ * The long stretches that the ledger's time has jumped over, whether the cluster was down, could commit nothing, or had
+ * wrong clocks. The leader records each. A command that waited through one keeps its old date, though nobody saw it,
+ * and none could be undone meanwhile. So they count towards no wait before a deletion.
  */
 public final class Standstills {
     /** No wait before a deletion is longer. */

@@ -127,7 +127,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     public long standstillMillis() {
         long now = now();
         // The store shows an entry's time a moment before its rows, and so before the record of a standstill.
-        boolean mayBeStale = Standstills.isLong(store.appliedMillis(), now) || replication.clock.trailsAll();
+        boolean mayBeStale = Standstills.isLong(store.appliedMillis(), now)
+                || replication.leaps.hasLeapt()
+                || replication.clock.trailsAll();
         return Math.max(replication.clock.standstillOf(now), mayBeStale ? 1 : 0);
     }
 

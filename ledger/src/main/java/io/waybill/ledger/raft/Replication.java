@@ -24,10 +24,10 @@ import io.waybill.ledger.raft.flow.Proposer;
 import io.waybill.ledger.raft.flow.ReadIndex;
 import io.waybill.ledger.raft.flow.Reads;
 import io.waybill.ledger.raft.flow.Sequencer;
-import io.waybill.ledger.raft.flow.StandstillWatch;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.guard.KnownHosts;
+import io.waybill.ledger.raft.guard.LeapWatch;
 import io.waybill.ledger.raft.guard.LedgerClock;
 import io.waybill.ledger.raft.guard.Marking;
 import io.waybill.ledger.raft.guard.Marks;
@@ -81,7 +81,7 @@ final class Replication implements AutoCloseable {
     private final ApplyLag applyLag;
     private final ForkAlarm forkAlarm;
     final LedgerClock clock;
-    private final StandstillWatch standstills;
+    final LeapWatch leaps;
     private final Sequencer sequencer;
     private final Applier applier;
     private final Marks marks;
@@ -100,6 +100,7 @@ final class Replication implements AutoCloseable {
         this.config = config;
         this.directory = directory;
         clock = new LedgerClock(config.clock()::nanoTime);
+        leaps = new LeapWatch(config.clock(), clock);
         store = Store.open(directory.store());
         hadThisFormat = store.hasThisFormat();
         timeAtStart = store.timeMillis();
@@ -113,8 +114,7 @@ final class Replication implements AutoCloseable {
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
         fence = new TakeoverFence(config, directory::cluster, this::halt);
         marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
-        standstills = new StandstillWatch(store, engine, clock, config);
-        sequencer = new Sequencer(config, engine, network, leadership, clock, applyLag, marking, standstills);
+        sequencer = new Sequencer(config, engine, network, leadership, clock, applyLag, marking, store);
         proposer = new Proposer(
                 sequencer::send,
                 config.clock(),
@@ -122,7 +122,14 @@ final class Replication implements AutoCloseable {
                 step -> new Pacer(network.thread(Lane.LOG), step)::request);
         readIndex = new ReadIndex(config.self(), engine, network, guard, leadership, applyLag);
         reads = new Reads(
-                config, engine, readIndex, leadership, applyLag, fence::allowsReads, network.thread(Lane.CONTROL));
+                config,
+                engine,
+                readIndex,
+                leadership,
+                applyLag,
+                fence::allowsReads,
+                leaps,
+                network.thread(Lane.CONTROL));
 
         digests = new Digests(store, network, config.patience());
         applier = new Applier(store, sequencer, proposer, reads, digests, applyLag);
@@ -169,9 +176,6 @@ final class Replication implements AutoCloseable {
         if (!closed.getAndSet(true)) {
             network.close();
             engine.close();
-            if (started) {
-                standstills.save();
-            }
             store.close();
         }
     }
@@ -232,7 +236,8 @@ final class Replication implements AutoCloseable {
         }
         store.raiseFormat();
         KnownHosts hosts = new KnownHosts(config, engine, marks);
-        Surveyor surveyor = new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, hosts);
+        Surveyor surveyor =
+                new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, leaps, hosts);
         Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, applyLag);
         Dispatcher dispatcher = messenger.dispatcher();
         new RaftAnswers(engine, guard, leadership, elections, applyLag, forkAlarm, this::halt).serve(dispatcher);
@@ -257,12 +262,11 @@ final class Replication implements AutoCloseable {
         every(Duration.ofMillis(200), () -> checkups.tend(store.timeMillis(), leadership.termLed() != 0));
         every(TakeoverFence.LOOK_EVERY, () -> {
             earlyKeys.saveIfFailed();
-            if (clock.isSet()) {
+            if (clock.isSet() && !clock.mayLag()) {
                 upgradeHold.recordIfOwed(clock.now(), hold -> proposer.propose(Commands.encode(hold)));
             }
             fence.look();
         });
-        every(StandstillWatch.PERIOD, () -> standstills.watch(problem() == null));
         every(PULSE, () -> {
             clock.advanceTo(store.timeMillis());
             fence.renewLeaseSoon();
@@ -298,6 +302,8 @@ final class Replication implements AutoCloseable {
             return guard.doubt();
         } else if (leadership.leaderInTouch() == null) {
             return "It is not in touch with a leader";
+        } else if (sequencer.awaitsFirstDate()) {
+            return "Its log begins once the voters' clocks and storage's agree";
         } else if (applyLag.isLong() || (store.restoredAtMillis() != 0 && store.appliedIndex() == 0)) {
             return "It is catching up";
         }

@@ -51,8 +51,8 @@ final class BenchmarkNode {
                 .toList();
         Path directory = Files.createDirectories(root.resolve("node" + place));
         InstantSource wall = () -> Instant.now().plusMillis(agedMillis);
-        RaftLedger ledger =
-                RaftLedger.open(new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks())
+        RaftLedger ledger = RaftLedger.open(
+                new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks(wall))
                         .clock(MachineClock.withWall(wall))
                         .mayReach(id -> !unreachable.equals("all") && !unreachable.equals(id)));
         TestCluster.await().forever().until(() -> ledger.status().ready());

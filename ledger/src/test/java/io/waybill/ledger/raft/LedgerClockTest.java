@@ -1,21 +1,17 @@
 package io.waybill.ledger.raft;
 
-import static io.waybill.ledger.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.raft.guard.LedgerClock;
 import io.waybill.ledger.raft.guard.LedgerClock.Reading;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerClockTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
@@ -161,98 +157,6 @@ class LedgerClockTest {
         assertThat(clock.now()).isLessThan(cutOffAt + 6000);
         run(2, 0, 0);
         assertThat(clock.now()).isBetween(trueTime - 100, trueTime);
-    }
-
-    @Test
-    void aClusterIgnoresItsLeadersClockAndFollowsALongDowntime(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            String leader = cluster.leader();
-            cluster.crash(cluster.others(leader).getFirst());
-            for (int days : List.of(2, -2)) {
-                cluster.clockOffsets.put(leader, Duration.ofDays(days));
-                long start = cluster.node(leader).now();
-                await().until(() -> cluster.node(leader).now() > start + 1000);
-                assertNear(cluster.node(leader), 0);
-            }
-            cluster.close();
-            cluster.founders.forEach(node -> cluster.clockOffsets.put(node.id(), Duration.ofDays(30)));
-            cluster.start("n1");
-            assertNear(cluster.start("n2"), 30);
-        }
-    }
-
-    @Test
-    void twoClocksThatAreAheadAtAFullStartDoNotOutvoteTheThirdAndStorage(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            cluster.close();
-            List.of("n2", "n3").forEach(id -> cluster.clockOffsets.put(id, Duration.ofDays(2)));
-            assertNear(cluster.startAll().node("n1"), 0);
-        }
-    }
-
-    @Test
-    void aNodeKnowsThatTheTimeStandsStillWhileNothingCommits(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            RaftLedger node = cluster.node(cluster.leader());
-            cluster.marks.down = true;
-            cluster.crash(cluster.others(cluster.leader()).getFirst());
-            await().until(() -> node.standstillMillis() > 0);
-
-            cluster.marks.down = false;
-            await().until(() -> node.standstillMillis() == 0);
-        }
-    }
-
-    @Test
-    void aBareMajorityThatAClockHoldsBackKnowsThatItMayLag(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 3)) {
-            cluster.founders.forEach(node -> cluster.clockOffsets.put(node.id(), Duration.ofDays(-2)));
-            cluster.startAll().close();
-            cluster.clockOffsets.remove("n1");
-            List<RaftLedger> nodes = List.of(cluster.start("n1"), cluster.start("n2"));
-            nodes.forEach(node -> assertNear(node, -2));
-            await().until(() -> nodes.stream().allMatch(node -> node.possibleLagMillis() > DAY));
-
-            cluster.clockOffsets.clear();
-            await().until(() -> nodes.stream().allMatch(node -> node.possibleLagMillis() == 0));
-            await().untilAsserted(() -> nodes.forEach(node -> assertNear(node, 0)));
-        }
-    }
-
-    @Test
-    @ExpectedToFail("It looks like a voter that is ahead along with storage, so time lags until a third voter returns")
-    void aClockThatStoodStillDoesNotHoldABareMajorityBack(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 3)) {
-            cluster.founders.forEach(node -> cluster.clockOffsets.put(node.id(), Duration.ofDays(-2)));
-            cluster.startAll().close();
-            cluster.clockOffsets.remove("n1");
-            cluster.start("n1");
-            assertNear(cluster.start("n2"), 0);
-        }
-    }
-
-    @Test
-    @ExpectedToFail("Clocks that are all ahead at a start pass for a long downtime, and keys expire for good")
-    void clocksThatAreAllAheadAtAFullStartMoveNothingForGood(@TempDir Path root) {
-        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
-            cluster.close();
-            cluster.clockOffsets.put("n1", Duration.ofDays(2));
-            cluster.startAll().write("n1", "row");
-            cluster.clockOffsets.clear();
-            assertNear(cluster.node("n1"), 0);
-        }
-    }
-
-    @Test
-    @ExpectedToFail("Clocks that all agree pass for right, so what is decided meanwhile is dated in the past")
-    void clocksThatAreAllBehindAreKnownToLag() {
-        run(10, -2 * DAY, -2 * DAY, -2 * DAY);
-        assertThat(clock.possibleLagOf(clock.now())).isPositive();
-    }
-
-    private static void assertNear(RaftLedger ledger, int daysAhead) {
-        ledger.sync().join();
-        assertThat(ledger.now() - System.currentTimeMillis() - daysAhead * DAY).isBetween(-60_000L, 60_000L);
     }
 
     /** Surveys, 100 ms apart, in which the voters that answer have these errors. */

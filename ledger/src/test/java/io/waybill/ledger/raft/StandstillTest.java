@@ -12,17 +12,16 @@ import io.waybill.ledger.Standstills;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
+/** No jump of the ledger's time shortens a wait before a deletion. */
 class StandstillTest {
     private static final Duration LONG = Duration.ofHours(26);
     private static final Duration SHORT = Duration.ofMinutes(6);
-    private static final long NOTICED_MILLIS = 12_000;
+    private static final long STILL_MILLIS = 12_000;
 
     @TempDir
     Path root;
@@ -37,9 +36,9 @@ class StandstillTest {
             if (restarted) {
                 cluster.crash("n1");
             }
-            cluster.clockOffsets.put("n1", LONG);
+            cluster.offsetAllClocks(LONG);
             RaftLedger node = restarted ? cluster.start("n1") : cluster.node("n1");
-            await().until(() -> node.standstillMillis() > LONG.toMillis());
+            cluster.time.hurryUntil(() -> node.standstillMillis() > LONG.toMillis());
 
             writable = true;
             assertNoWaitIsOver(cluster, "n1", datedAt);
@@ -48,7 +47,7 @@ class StandstillTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norIfItWaitedForAMajority(boolean allStopped) {
+    void noWaitIsOverWhenACommandLandsThatWaitedForAMajority(boolean allStopped) {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             String leader = cluster.leader();
             cluster.write(leader, "before");
@@ -56,9 +55,9 @@ class StandstillTest {
             holdBack(cluster, leader);
             cluster.crash((allStopped ? cluster.ids() : cluster.others(leader)).toArray(String[]::new));
             // As in a real day without a majority, the leader's clock stops.
-            await().until(() ->
+            cluster.time.hurryUntil(() ->
                     allStopped || !Connection.clockOf(cluster.node(leader)).isSet());
-            cluster.founders.forEach(member -> cluster.clockOffsets.put(member.id(), LONG));
+            cluster.offsetAllClocks(LONG);
             writable = true;
             cluster.founders.stream()
                     .map(Member::id)
@@ -70,19 +69,20 @@ class StandstillTest {
     }
 
     @Test
-    void norAfterTwoStandstillsInARow() {
+    void noWaitIsOverAfterTwoStandstillsInARow() {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             long datedAt = standStill(cluster);
             RaftLedger node = cluster.node("n1");
-            cluster.clockOffsets.put("n1", SHORT);
-            await().until(() -> node.standstillMillis() > SHORT.toMillis());
+            cluster.offsetAllClocks(SHORT);
+            cluster.time.hurryUntil(() -> node.standstillMillis() > SHORT.toMillis());
             // Storage takes the marks that waited, and none of a later command.
             cluster.marks.beforeWrite = _ -> checkState(writable || node.now() < datedAt + SHORT.toMillis());
             await().until(() -> node.now() >= datedAt + SHORT.toMillis());
             var _ = node.propose(insert("next", bytes("")));
-            await().until(() -> node.standstillMillis() > NOTICED_MILLIS);
-            cluster.clockOffsets.put("n1", LONG);
-            await().until(() -> node.standstillMillis() > LONG.minus(SHORT).toMillis());
+            cluster.time.hurryUntil(() -> node.standstillMillis() > STILL_MILLIS);
+            cluster.offsetAllClocks(LONG);
+            cluster.time.hurryUntil(
+                    () -> node.standstillMillis() > LONG.minus(SHORT).toMillis());
 
             writable = true;
             assertNoWaitIsOver(cluster, "n1", datedAt);
@@ -92,13 +92,13 @@ class StandstillTest {
     /** The node doubts the leap of its clock for 10 s, so it goes on with the old time. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norIfItLandsAsASuspendedMachineResumes(boolean thenStops) {
+    void noWaitIsOverWhenACommandLandsAsASuspendedMachineResumes(boolean thenStops) {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             cluster.write("n1", "before");
             RaftLedger node = cluster.node("n1");
             long datedAt = node.now();
             holdBack(cluster, "n1");
-            cluster.clockOffsets.put("n1", LONG);
+            cluster.offsetAllClocks(LONG);
             writable = true;
             await().until(() -> node.rows().get(bytes("waiting")) != null);
             if (thenStops) {
@@ -111,9 +111,7 @@ class StandstillTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "An outage through which no command waited is taken for a downtime, which counts towards every wait")
-    void norAfterADayWithoutAMajorityInWhichNothingWaited() {
+    void noWaitIsOverAfterADayWithoutAMajorityInWhichNothingWaited() {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             String leader = cluster.leader();
             cluster.write(leader, "waiting");
@@ -121,8 +119,9 @@ class StandstillTest {
             cluster.ids().forEach(id -> await().until(() -> cluster.node(id).now() > datedAt + 1000));
             List<String> others = cluster.others(leader);
             others.forEach(cluster::stop);
-            await().until(() -> !Connection.clockOf(cluster.node(leader)).isSet());
-            cluster.founders.forEach(member -> cluster.clockOffsets.put(member.id(), LONG));
+            cluster.time.hurryUntil(
+                    () -> !Connection.clockOf(cluster.node(leader)).isSet());
+            cluster.offsetAllClocks(LONG);
             others.forEach(cluster::start);
 
             assertNoWaitIsOver(cluster, leader, datedAt);
@@ -143,17 +142,39 @@ class StandstillTest {
     }
 
     @Test
-    void neitherAShortOneNorADowntimeIsRecorded() {
+    void aShortStandstillIsNotRecorded() {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             standStill(cluster);
             writable = true;
-            await().until(() -> cluster.node("n1").standstillMillis() == 0);
-            cluster.crash("n1");
-            cluster.clockOffsets.put("n1", LONG);
-            RaftLedger node = cluster.startAll().node("n1");
             cluster.write("n1", "later");
 
-            await().during(Duration.ofSeconds(1)).until(() -> Standstills.millisWithin(node, Ledger.KEY_LIFETIME) == 0);
+            assertThat(Standstills.millisWithin(cluster.node("n1"), Ledger.KEY_LIFETIME))
+                    .isZero();
+        }
+    }
+
+    @Test
+    void noWaitIsOverAfterADowntimeAndEachGoesOnFromWhereItWas() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n1", "waiting");
+            long datedAt = cluster.node("n1").now();
+            cluster.ids().forEach(cluster::stop);
+            cluster.offsetAllClocks(LONG);
+
+            assertNoWaitIsOver(cluster.startAll(), "n1", datedAt);
+            assertThat(BackupHolds.horizon(cluster.node("n1"))).isGreaterThanOrEqualTo(datedAt);
+        }
+    }
+
+    @Test
+    void noWaitIsOverWhenClocksThatWereAllBehindArePutRight() {
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            cluster.offsetAllClocks(LONG.negated());
+            cluster.startAll().write("n1", "waiting");
+            long datedAt = cluster.node("n1").now();
+            cluster.offsetAllClocks(Duration.ZERO);
+
+            assertNoWaitIsOver(cluster, "n1", datedAt);
         }
     }
 
@@ -161,22 +182,19 @@ class StandstillTest {
     private long standStill(TestCluster cluster) {
         cluster.write("n1", "before");
         holdBack(cluster, "n1");
-        await().until(() -> cluster.node("n1").standstillMillis() > NOTICED_MILLIS);
+        cluster.time.hurryUntil(() -> cluster.node("n1").standstillMillis() > STILL_MILLIS);
         return cluster.node("n1").now();
     }
 
-    /** Returns once a majority has a command that it cannot commit. */
+    /** Returns once the nodes have a command that they cannot commit. */
     private void holdBack(TestCluster cluster, String leader) {
         cluster.marks.beforeWrite = _ -> checkState(writable);
-        var _ = cluster.node(leader).propose(insert("waiting", bytes("")));
-        AtomicInteger polls = new AtomicInteger(); // not seconds, since the whole process may be held up
-        await().until(() ->
-                cluster.node(leader).now() < System.currentTimeMillis() - 1000 && polls.incrementAndGet() > 100);
+        cluster.proposeInVain(leader, "waiting");
     }
 
     private static void assertNoWaitIsOver(TestCluster cluster, String id, long datedAt) {
         RaftLedger node = cluster.node(id);
-        await().until(() -> node.now() > datedAt + LONG.toMillis() && node.standstillMillis() == 0);
+        cluster.time.hurryUntil(() -> node.now() > datedAt + LONG.toMillis() && node.standstillMillis() == 0);
 
         assertThat(BackupHolds.horizon(node))
                 .isLessThan(datedAt + Duration.ofMinutes(5).toMillis());

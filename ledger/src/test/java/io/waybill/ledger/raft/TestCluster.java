@@ -10,13 +10,13 @@ import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.flow.Rounds;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +36,8 @@ import org.awaitility.core.ConditionFactory;
 public final class TestCluster implements AutoCloseable {
     final Map<String, String> halts = new ConcurrentHashMap<>();
     final Map<String, Duration> clockOffsets = new ConcurrentHashMap<>();
-    final MemoryMarks marks = new MemoryMarks();
+    final TestTime time;
+    final MemoryMarks marks;
     final List<Member> founders;
     UnaryOperator<RaftConfig> tuning = UnaryOperator.identity();
 
@@ -53,6 +54,16 @@ public final class TestCluster implements AutoCloseable {
         volatile boolean down;
         volatile Consumer<String> beforeWrite = _ -> {};
         volatile Consumer<String> beforeRead = _ -> {};
+        volatile Duration clockOffset = Duration.ZERO;
+        private final InstantSource time;
+
+        MemoryMarks() {
+            this(InstantSource.system());
+        }
+
+        MemoryMarks(InstantSource time) {
+            this.time = time;
+        }
 
         @Override
         public List<MarkStore> locations() {
@@ -88,7 +99,7 @@ public final class TestCluster implements AutoCloseable {
         @Override
         public OptionalLong stamp(String name) {
             requireUp();
-            return OptionalLong.of(System.currentTimeMillis());
+            return OptionalLong.of(time.instant().plus(clockOffset).toEpochMilli());
         }
 
         static long index(byte[] mark) {
@@ -113,7 +124,13 @@ public final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path root, int voters) {
+        this(root, voters, new TestTime());
+    }
+
+    TestCluster(Path root, int voters, TestTime time) {
         this.root = root;
+        this.time = time;
+        this.marks = new MemoryMarks(time);
         this.founders =
                 IntStream.rangeClosed(1, voters).mapToObj(i -> member("n" + i)).toList();
     }
@@ -148,12 +165,17 @@ public final class TestCluster implements AutoCloseable {
     }
 
     RaftConfig config(String id) {
-        InstantSource wall = () -> Instant.now().plus(clockOffsets.getOrDefault(id, Duration.ZERO));
         return tuning.apply(new RaftConfig(member(id), founders, directory(id), marks)
-                .clock(MachineClock.withWall(wall))
+                .clock(time.machine(() -> clockOffsets.getOrDefault(id, Duration.ZERO)))
                 .patience(Duration.ofSeconds(30))
                 .mayReach(peer -> !blocked.contains(List.of(id, peer)))
                 .onHalt(reason -> halts.put(id, reason)));
+    }
+
+    /** Sets the wall clocks of the founders and of storage, as a downtime or a suspension of all would. */
+    void offsetAllClocks(Duration offset) {
+        marks.clockOffset = offset;
+        founders.forEach(founder -> clockOffsets.put(founder.id(), offset));
     }
 
     TestCluster startAll() {
@@ -243,6 +265,14 @@ public final class TestCluster implements AutoCloseable {
 
     void write(String id, String key) {
         assertThat(node(id).propose(insert(key, bytes(key))).join()).isEqualTo(new Verdict.Applied());
+    }
+
+    /** Proposes a row that cannot be committed now, and returns once it is in the log of every running node. */
+    void proposeInVain(String id, String key) {
+        long before = Connection.engineOf(node(id)).lastEntry().getIndex();
+        var _ = node(id).propose(insert(key, bytes("")));
+        await().until(() -> running.values().stream()
+                .allMatch(node -> Rounds.haveAProposalAfter(before, Connection.engineOf(node))));
     }
 
     boolean has(String id, String key) {

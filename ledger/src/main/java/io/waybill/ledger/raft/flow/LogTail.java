@@ -8,7 +8,6 @@ import io.waybill.ledger.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 
 /** The end of a node's log, which its store lacks because no leader has said that it is committed. */
 public final class LogTail {
@@ -39,25 +38,6 @@ public final class LogTail {
                 return true;
             }
         }
-    }
-
-    /** The date of the last entry with commands, if it comes after an index and no more than so many ticks follow. */
-    static OptionalLong dateOfLastCommands(Engine engine, long after, int maxTicks) {
-        int ticks = 0;
-        for (long index = engine.lastEntry().getIndex(); index > after && ticks <= maxTicks; index--) {
-            LogEntry entry = engine.entry(index);
-            if (entry == null) {
-                break; // A checkpoint has it.
-            }
-            if (entry.getType() == EntryType.ENTRY_TYPE_DATA) {
-                Round round = Round.unpack(entry.getData());
-                if (!round.parcels().isEmpty()) {
-                    return OptionalLong.of(round.timeMillis());
-                }
-                ticks++;
-            }
-        }
-        return OptionalLong.empty();
     }
 
     private static List<Entry> commandsOf(long index, Round round) {

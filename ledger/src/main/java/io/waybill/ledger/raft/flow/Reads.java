@@ -7,6 +7,7 @@ import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
+import io.waybill.ledger.raft.guard.LeapWatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes reads linearizable: a reader waits until this node has applied a {@link ReadIndex} that was asked for after the
- * read began. All who arrive during one question share the next.
+ * read began. All who arrive during one question share the next. A reader may go on to use the ledger's time, so none
+ * is served while a leap of this node's clock has yet to be weighed.
  */
 public final class Reads {
     public static final String NO_LEASE =
@@ -37,8 +39,9 @@ public final class Reads {
     private final Engine engine;
     private final ReadIndex readIndex;
     private final Leadership leadership;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final BooleanSupplier leased;
+    private final LeapWatch leaps;
     private final Pacer questions;
     private final Deque<Group> groups = new ArrayDeque<>();
     private @Nullable Group joinable;
@@ -52,15 +55,17 @@ public final class Reads {
             Engine engine,
             ReadIndex readIndex,
             Leadership leadership,
-            ApplyLag backlog,
+            ApplyLag applyLag,
             BooleanSupplier leased,
+            LeapWatch leaps,
             ScheduledExecutorService thread) {
         this.config = config;
         this.engine = engine;
         this.readIndex = readIndex;
         this.leadership = leadership;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
         this.leased = leased;
+        this.leaps = leaps;
         this.questions = new Pacer(thread, this::ask);
     }
 
@@ -73,7 +78,7 @@ public final class Reads {
     /** The store has moved on. If that is into a new term, its leader is asked without waiting for the old one. */
     void advanced() {
         release();
-        if (backlog.applied().getTerm() > askedTerm) {
+        if (applyLag.applied().getTerm() > askedTerm) {
             askAgain();
         }
     }
@@ -86,7 +91,7 @@ public final class Reads {
                     && config.clock().nanoTime() - groups.getFirst().startedAt
                             > config.patience().toNanos()) {
                 Group late = groups.remove();
-                boolean behind = late.index != UNKNOWN || (backlog.isLong() && leadership.leaderInTouch() != null);
+                boolean behind = late.index != UNKNOWN || (applyLag.isLong() && leadership.leaderInTouch() != null);
                 String why = behind ? "This node did not catch up" : "No majority of the nodes answered";
                 fail(
                         late,
@@ -122,7 +127,7 @@ public final class Reads {
     }
 
     private void ask() {
-        long term = backlog.applied().getTerm();
+        long term = applyLag.applied().getTerm();
         Member leader = leadership.leaderOf(term);
         List<Group> askers = leader == null ? List.of() : gather(term);
         if (leader != null && !askers.isEmpty()) {
@@ -132,7 +137,7 @@ public final class Reads {
 
     /** Those whom a question sent from now on will serve, unless one is already on its way to this term's leader. */
     private synchronized List<Group> gather(long term) {
-        if ((asking && askedTerm >= term) || !leased.getAsBoolean()) {
+        if ((asking && askedTerm >= term) || !leased.getAsBoolean() || leaps.hasLeapt()) {
             return List.of();
         }
         List<Group> askers =
@@ -164,7 +169,7 @@ public final class Reads {
         List<Group> served = new ArrayList<>();
         synchronized (this) {
             while (!groups.isEmpty()
-                    && groups.getFirst().index <= backlog.applied().getIndex()) {
+                    && groups.getFirst().index <= applyLag.applied().getIndex()) {
                 served.add(groups.remove());
             }
         }

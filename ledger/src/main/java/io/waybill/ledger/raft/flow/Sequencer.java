@@ -10,6 +10,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
@@ -24,6 +25,8 @@ import io.waybill.ledger.raft.guard.Marking;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
+import io.waybill.ledger.store.Commands;
+import io.waybill.ledger.store.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +38,9 @@ public final class Sequencer {
     private static final long TICK_NANOS = MILLISECONDS.toNanos(200);
     private static final int ROUND_BYTES = 1 << 20;
 
+    /** The session of a standstill's record, for which no proposer waits. */
+    private static final long OWN_SESSION = 0;
+
     private final Member self;
     private final MachineClock machine;
     private final Engine engine;
@@ -43,7 +49,7 @@ public final class Sequencer {
     private final LedgerClock clock;
     private final ApplyLag applyLag;
     private final Marking marking;
-    private final StandstillWatch standstills;
+    private final Store store;
     private final Map<Long, RangeSet<Long>> takenBySession = new HashMap<>();
     private final List<Parcel> gathered = new ArrayList<>();
     private final Pacer rounds;
@@ -59,7 +65,7 @@ public final class Sequencer {
             LedgerClock clock,
             ApplyLag applyLag,
             Marking marking,
-            StandstillWatch standstills) {
+            Store store) {
         this.self = config.self();
         this.machine = config.clock();
         this.engine = engine;
@@ -68,7 +74,7 @@ public final class Sequencer {
         this.clock = clock;
         this.applyLag = applyLag;
         this.marking = marking;
-        this.standstills = standstills;
+        this.store = store;
         this.rounds = new Pacer(network.thread(Topic.Lane.LOG), this::appendGathered);
     }
 
@@ -96,7 +102,7 @@ public final class Sequencer {
     public synchronized void pulse() {
         long led = leadership.termLed();
         boolean idle = machine.nanoTime() - appendedAt > TICK_NANOS && !marking.isStalled();
-        if (led != 0 && clock.isSet() && (led != term || idle)) {
+        if (led != 0 && clock.isSet() && !awaitsFirstDate() && (led != term || idle)) {
             if (led != term) {
                 term = led;
                 takenBySession.clear();
@@ -107,6 +113,14 @@ public final class Sequencer {
         if (marking.isStalled()) {
             beginWithoutMarks(engine.term());
         }
+    }
+
+    /**
+     * Whether the log has yet to begin, and the clocks do not agree on when. A restored ledger refuses the keys from before
+     * its first entry, so an early date would let a key land a second time.
+     */
+    public boolean awaitsFirstDate() {
+        return store.appliedIndex() == 0 && clock.mayLag();
     }
 
     /** So that reads outlast storage. A command that still lacks its marks must not be committed along. */
@@ -161,9 +175,22 @@ public final class Sequencer {
         Closure undo = parcels.isEmpty() ? _ -> {} : (CommitGate.OfCommands) _ -> forget(inTerm, parcels);
         long now = clock.now();
         // A record needs no marks: it is lost only along with the time that it accounts for.
-        List<Parcel> all = new ArrayList<>(standstills.recordFor(now));
+        List<Parcel> all = new ArrayList<>(standstillUntil(now));
         all.addAll(parcels);
         engine.node().apply(new Task(new Round(now, all).pack(), undo, inTerm));
+    }
+
+    /**
+     * The record for a round that moves the time far, or nothing. It goes into that round, so no node ever has the later
+     * time without it. It starts from the last entry that was applied, since later ones may have waited ever since.
+     */
+    private List<Parcel> standstillUntil(long now) {
+        long from = store.appliedMillis();
+        if (from == 0 || !Standstills.isLong(from, now)) {
+            return List.of();
+        }
+        byte[] record = Commands.encode(Standstills.record(store.rows(), from, now));
+        return List.of(new Parcel(OWN_SESSION, 0, List.of(ByteBuffer.wrap(record))));
     }
 
     private synchronized void forget(long inTerm, List<Parcel> parcels) {

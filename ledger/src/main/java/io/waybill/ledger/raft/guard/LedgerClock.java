@@ -12,15 +12,16 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * The time that this node stamps on entries when it leads. Every node keeps one, so a new leader's is ready.
+ * The time that this node stamps on entries when it leads. Every node keeps one, so a new leader's is ready. The
+ * {@link Surveyor} shows it the voters' clocks.
  *
- * <p>It runs on the monotonic clock, but never far ahead of a majority of the others. It jumps forward only to a time that a majority of the voters'
- * wall clocks have passed, and runs slow while a majority are behind it. So a minority of wrong clocks cannot move it,
- * even when the right ones are no majority either.
+ * <p>It runs on the monotonic clock, but never far ahead of a majority of the others. It jumps forward only to a time
+ * that a majority of the voters' wall clocks have passed, and runs slow while a majority are behind it. So a minority of
+ * wrong clocks cannot move it, even when the right ones are no majority either.
  *
- * <p>A jump expires keys for good, while lagging only refuses them for a time. So once the wall clocks have confirmed
- * it, it follows a sudden leap of theirs only if that lasts. Until then, storage's clock can hold a jump back
- * when theirs disagree.
+ * <p>A jump expires keys for good, while lagging only refuses them for a time. So it distrusts every jump. It goes no
+ * more than five minutes past both its own time and storage's, and once the wall clocks have confirmed it, it follows
+ * a sudden leap of theirs only if that lasts.
  */
 public final class LedgerClock {
     /** One voter's clocks. Its ledger clock is 0 while that is not set. */
@@ -86,6 +87,15 @@ public final class LedgerClock {
         return trailsAll;
     }
 
+    /** Whether this clock is so far behind a credible time that it may be the wrong one. */
+    public boolean mayLag() {
+        return possibleLagOf(lastRead) > 0;
+    }
+
+    long lastRead() {
+        return lastRead;
+    }
+
     /** See {@link io.waybill.ledger.Ledger#standstillMillis}. */
     public long standstillOf(long time) {
         long standstill = lastRead - time;
@@ -146,21 +156,23 @@ public final class LedgerClock {
         }
     }
 
-    /** Whether the wall clocks disagree, and this clock cannot say which are right. */
-    boolean needsReferee(List<Long> wallClocks) {
-        return !confirmed
-                && !wallClocks.isEmpty()
-                && Collections.max(wallClocks) - Collections.min(wallClocks) > LEAP_MILLIS;
+    /** Whether the wall clocks call for a long jump, or disagree while this clock cannot say which are right. */
+    boolean needsReferee(List<Long> wallClocks, int majority) {
+        return wallClocks.size() >= majority
+                && (passed(wallClocks, majority, Long::longValue) > now() + HARMLESS_LAG_MILLIS
+                        || (!confirmed && Collections.max(wallClocks) - Collections.min(wallClocks) > LEAP_MILLIS));
     }
 
-    /** Weighs the wall clocks of the voters that answered one survey. */
+    /** Weighs the wall clocks of the voters that answered one survey, with no referee. */
     public void observe(List<Long> wallClocks, int majority) {
         observe(wallClocks, majority, OptionalLong.empty());
     }
 
     /**
-     * A referee counts as one more clock if it agrees with some voter, and in a tie the earlier time wins. It may be
-     * that voter's own clock, so it can hold a jump back but never cause one.
+     * A referee must agree to a long jump. It also counts as one more clock if it agrees with some voter, and in a tie
+     * the earlier time wins. It may be that voter's own clock, so it can hold a jump back but never cause one.
+     *
+     * @param referee storage's time, which is 0 if storage is silent, and empty if it is not needed or keeps no times
      */
     synchronized void observe(List<Long> wallClocks, int majority, OptionalLong referee) {
         var _ = now();
@@ -192,7 +204,7 @@ public final class LedgerClock {
         // A jump cannot be undone, so it takes two surveys: one might catch two clocks that were wrong in turn.
         if (lastPassed != 0) {
             if (!doubted) {
-                jumpTo(Math.min(passed, lastPassed));
+                jumpTo(allowedBy(referee, Math.min(passed, lastPassed)));
             }
             confirmed |= countNear(now(), sorted) >= majority;
             set = true;
@@ -200,6 +212,12 @@ public final class LedgerClock {
         lastPassed = passed;
         trailsAll = doubted && sorted.getFirst() > now() + LEAP_MILLIS;
         rate = now() > sorted.get(majority - 1) + TOLERANCE_MILLIS ? SLOW_RATE : 1;
+    }
+
+    /** A time if the referee or this clock is near or past it, and otherwise as far as either of them has got. */
+    private long allowedBy(OptionalLong referee, long time) {
+        long witnessed = Math.max(now(), referee.orElse(time));
+        return time <= witnessed + HARMLESS_LAG_MILLIS ? time : witnessed;
     }
 
     private void jumpTo(long time) {

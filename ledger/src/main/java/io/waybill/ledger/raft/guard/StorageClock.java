@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.Engine;
+import java.time.Instant;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +33,7 @@ final class StorageClock {
         long now = config.clock().nanoTime();
         if (asking.isDone() && now - askedAt >= REFRESH_NANOS) {
             askedAt = now;
-            asking = CompletableFuture.runAsync(
-                    () -> last = new Stamp(
-                            config.marks().stamp("clocks/" + config.self().id()),
-                            config.clock().nanoTime()),
-                    Engine.THREADS);
+            asking = CompletableFuture.runAsync(this::ask, Engine.THREADS);
         }
         if (recent() != null) {
             wantedSince = null;
@@ -53,12 +50,28 @@ final class StorageClock {
         wantedSince = null;
     }
 
+    /** It is 0 if storage is silent, since that confirms no time, and empty if storage keeps no times. */
     OptionalLong now() {
         Stamp stamp = recent();
-        return stamp == null || stamp.millis.isEmpty()
+        if (stamp == null) {
+            return OptionalLong.of(0);
+        }
+        return stamp.millis.isEmpty()
                 ? OptionalLong.empty()
                 : OptionalLong.of(stamp.millis.getAsLong()
                         + NANOSECONDS.toMillis(config.clock().nanoTime() - stamp.atNanos));
+    }
+
+    @Override
+    public String toString() {
+        long millis = now().orElse(0);
+        return millis == 0 ? "no known time" : Instant.ofEpochMilli(millis).toString();
+    }
+
+    private void ask() {
+        String name = "clocks/" + config.self().id();
+        last = new Stamp(config.marks().stamp(name), config.clock().nanoTime());
+        config.marks().delete(name); // Some stores list when a file was created, which overwriting need not change.
     }
 
     private @Nullable Stamp recent() {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparing;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.Roster;
@@ -13,6 +14,7 @@ import io.waybill.ledger.raft.guard.LedgerClock.Reading;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -20,9 +22,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Surveys the voters, over and over, to find this node's cluster, to judge its disk and to set its ledger clock. */
 public final class Surveyor {
+    private static final Logger LOG = LoggerFactory.getLogger(Surveyor.class);
+
     private final RaftConfig config;
     private final DataDirectory directory;
     private final Network network;
@@ -31,8 +37,10 @@ public final class Surveyor {
     private final DiskGuard guard;
     private final Marks marks;
     private final LedgerClock clock;
+    private final LeapWatch leaps;
     private final KnownHosts hosts;
     private final StorageClock storageClock;
+    private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
 
     public Surveyor(
             RaftConfig config,
@@ -43,6 +51,7 @@ public final class Surveyor {
             DiskGuard guard,
             Marks marks,
             LedgerClock clock,
+            LeapWatch leaps,
             KnownHosts hosts) {
         this.config = config;
         this.directory = directory;
@@ -52,6 +61,7 @@ public final class Surveyor {
         this.guard = guard;
         this.marks = marks;
         this.clock = clock;
+        this.leaps = leaps;
         this.hosts = hosts;
         this.storageClock = new StorageClock(config);
     }
@@ -86,6 +96,7 @@ public final class Surveyor {
             asked.addAll(requireNonNullElse(marks.laterMembers(), List.of()));
         }
         long ledgerMillis = clock.isSet() ? clock.now() : 0;
+        long lead = leaps.lead();
         Survey everyone = Survey.ofAnyCluster(network, asked);
         if (directory.cluster() == DataDirectory.NONE) {
             findCluster(everyone);
@@ -112,21 +123,37 @@ public final class Surveyor {
         }
         if (guard.mayFollow()) {
             Roster current = guard.isTrusted() ? roster : Roster.ofVoters(guard.voters());
-            setClock(ledgerMillis, survey.of(current.voters()), current.majority());
+            setClock(ledgerMillis, lead, survey.of(current.voters()), current.majority());
         }
     }
 
-    private void setClock(long ownWhenAsked, List<Profile> voters, int majority) {
+    private void setClock(long ownWhenAsked, long leadWhenAsked, List<Profile> voters, int majority) {
         List<Reading> readings = voters.stream()
                 .map(voter -> new Reading(voter.wallMillis(), voter.ledgerMillis(), voter.clockConfirmed()))
                 .toList();
         clock.keepPace(ownWhenAsked, readings, majority);
         List<Long> wallClocks = voters.stream().map(Profile::wallMillis).toList();
-        if (!clock.needsReferee(wallClocks)) {
+        if (!clock.needsReferee(wallClocks, majority)) {
             storageClock.dismiss();
             clock.observe(wallClocks, majority);
         } else if (storageClock.consult()) {
             clock.observe(wallClocks, majority, storageClock.now());
+            complainOfLag(wallClocks);
+        } else {
+            return;
+        }
+        if (voters.size() >= majority) {
+            leaps.weighed(leadWhenAsked);
+        }
+    }
+
+    private void complainOfLag(List<Long> wallClocks) {
+        if (clock.isSet() && clock.mayLag() && complaints.tryAcquire()) {
+            LOG.warn(
+                    "Changes wait for the clocks to agree. The ledger's is at {}, the voters' at {} and storage's at {}",
+                    Instant.ofEpochMilli(clock.now()),
+                    wallClocks.stream().map(Instant::ofEpochMilli).toList(),
+                    storageClock);
         }
     }
 

@@ -6,7 +6,6 @@ import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Storage's clock at a start. It may run on a voter's machine, and so be wrong along with that voter. */
 class RefereeTest {
@@ -41,10 +40,36 @@ class RefereeTest {
         assertRight();
     }
 
+    /** They look just like two voters that are ahead. The catalog answers 503 while the time may lag. */
     @Test
-    @ExpectedToFail("A slow clock that a voter shares with storage looks like two voters that are ahead, so time lags")
-    void storageAndOneVoterThatAreBehindDoNotHoldTheOthersBack() {
+    void storageAndOneVoterThatAreBehindHoldTheOthersBackAndTheLagIsKnown() {
         survey(2, -DAY, -DAY, 0, 0);
+        assertThat(clock.now()).isBetween(trueTime - DAY - 100, trueTime - DAY);
+        assertThat(clock.mayLag()).isTrue();
+    }
+
+    @Test
+    void aLeapOfAllVotersIsNotFollowedWhileStorageDisagrees() {
+        survey(2, 0, 0, 0, 0);
+        survey(2, 0, DAY, DAY, DAY);
+        assertRight();
+        assertThat(clock.mayLag()).isTrue();
+    }
+
+    @Test
+    void silentStorageConfirmsNoLongJump() {
+        survey(2, 0, 0, 0, 0);
+        survey(2, -trueTime, DAY, DAY, DAY);
+        assertRight();
+    }
+
+    @Test
+    void storageThatIsAheadOrUnderFiveMinutesBehindConfirmsAStart() {
+        survey(2, -240_000, 0, 0, 0);
+        assertRight();
+
+        trueTime += DAY;
+        survey(2, DAY, 0, 0, 0);
         assertRight();
     }
 

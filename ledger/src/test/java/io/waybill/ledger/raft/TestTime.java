@@ -1,0 +1,73 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+
+/**
+ * The true time of a test's machines. It runs as real time does, since Raft's own timers need that, and a test can skip
+ * ahead in it. Clusters that must agree on the time share one.
+ */
+final class TestTime implements InstantSource {
+    /** A shorter sleep is a pause between two polls of something that takes real time. */
+    private static final Duration SHORTEST_SKIPPED_SLEEP = Duration.ofSeconds(2);
+
+    /** Far less than a node takes for a pause. */
+    private static final Duration STEP = Duration.ofMillis(100);
+
+    private final AtomicLong skippedNanos = new AtomicLong();
+
+    @Override
+    public Instant instant() {
+        return Instant.now().plusNanos(skippedNanos.get());
+    }
+
+    /** Moves every clock at once. To the nodes, a long skip is a pause of them all. */
+    void skip(Duration time) {
+        skippedNanos.addAndGet(time.toNanos());
+    }
+
+    /** Makes the time run several times as fast until something holds. */
+    void hurryUntil(Callable<Boolean> condition) {
+        await().until(() -> {
+            skip(STEP);
+            return condition.call();
+        });
+    }
+
+    /** Joins a future that only the passing of time will complete. */
+    <T> T hurry(CompletableFuture<T> future) {
+        hurryUntil(future::isDone);
+        return future.join();
+    }
+
+    /** The clocks of a machine whose wall clock is off by so much. */
+    MachineClock machine(Supplier<Duration> error) {
+        return new MachineClock() {
+            @Override
+            public long wallMillis() {
+                return instant().plus(error.get()).toEpochMilli();
+            }
+
+            @Override
+            public long nanoTime() {
+                return System.nanoTime() + skippedNanos.get();
+            }
+
+            @Override
+            public void sleep(Duration time) {
+                if (time.compareTo(SHORTEST_SKIPPED_SLEEP) < 0) {
+                    MachineClock.system().sleep(time);
+                } else {
+                    skip(time);
+                }
+            }
+        };
+    }
+}
