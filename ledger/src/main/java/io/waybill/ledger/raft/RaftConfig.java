@@ -24,7 +24,6 @@ public final class RaftConfig {
     private Duration electionTimeout = Duration.ofMillis(450);
     private Duration patience = Duration.ofSeconds(10);
     private Duration stuckAfter = Duration.ofSeconds(60);
-    private Duration storageLease = Duration.ofSeconds(30);
     private Duration hashInterval = Duration.ofHours(6);
     private long checkpointBytes = 512L << 20;
     private boolean diskGuard = true;
@@ -90,15 +89,6 @@ public final class RaftConfig {
         return this;
     }
 
-    /**
-     * For how long after storage's last answer a node serves reads, and so how long a takeover lasts. It is no setting,
-     * since all clusters on a warehouse must agree on it.
-     */
-    RaftConfig storageLease(Duration value) {
-        storageLease = value;
-        return this;
-    }
-
     /** How often the replicas compare their hashes. */
     public RaftConfig hashInterval(Duration value) {
         checkArgument(value.toSeconds() >= 1, "The time between hashes must be at least 1 s, not %s", value);
@@ -157,10 +147,6 @@ public final class RaftConfig {
 
     public Duration stuckAfter() {
         return stuckAfter;
-    }
-
-    Duration storageLease() {
-        return storageLease;
     }
 
     public Duration hashInterval() {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.common.collect.Comparators;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
@@ -37,6 +36,8 @@ final class TakeoverFence {
     private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     /** For how long storage's word lets a voter confirm changes. */
     private static final Duration CHANGES_LAST = Duration.ofSeconds(3);
+    /** For how long it lets a node serve reads, and so how long a takeover lasts. All clusters must agree on it. */
+    private static final Duration READS_LAST = Duration.ofSeconds(30);
     /** An idle node writes its mark once a second. */
     private static final Duration SIGN_OF_LIFE_WAIT = Duration.ofSeconds(5);
 
@@ -48,7 +49,6 @@ final class TakeoverFence {
 
     private final MarkStore storage;
     private final MachineClock clock;
-    private final Duration readsLast;
     private final StorageLease lease;
     private final LongSupplier cluster;
     private final Consumer<String> halt;
@@ -60,7 +60,6 @@ final class TakeoverFence {
     TakeoverFence(RaftConfig config, LongSupplier cluster, Consumer<String> halt) {
         this.storage = config.marks();
         this.clock = config.clock();
-        this.readsLast = config.storageLease();
         // A takeover leaves its notice where the cluster leaves its marks, so no further location can speak for that.
         this.lease = new StorageLease(clock, () -> !isReplacedIn(storage));
         this.cluster = cluster;
@@ -74,7 +73,7 @@ final class TakeoverFence {
 
     /** Whether storage has answered so lately that no takeover can have been completed since. */
     boolean allowsReads() {
-        return !replaced && lease.isYoungerThan(readsLast);
+        return !replaced && lease.isYoungerThan(READS_LAST);
     }
 
     /** Asks storage itself if the last word is too old for a change, as after a start, a pause or an outage. */
@@ -135,7 +134,7 @@ final class TakeoverFence {
             state = State.OPEN;
         }
         // After this, none of them commits or reads without hearing of it.
-        clock.sleep(replacing ? Comparators.max(readsLast, CHANGES_LAST) : CHANGES_LAST);
+        clock.sleep(replacing ? READS_LAST : CHANGES_LAST);
     }
 
     /** While a location does not answer, the last word stands, unless another has worse news. */

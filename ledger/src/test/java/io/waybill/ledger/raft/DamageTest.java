@@ -4,7 +4,6 @@ import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.bytes;
 import static io.waybill.ledger.raft.TestCluster.delete;
 import static io.waybill.ledger.raft.TestCluster.insert;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -21,29 +20,17 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A damaged replica halts, gives its damage to no other, and is replaced from a good one. */
-class DamageTest {
-    private static final byte[] VALUE = new byte[200_000];
-
-    static {
-        new Random(1).nextBytes(VALUE);
-    }
-
-    @TempDir
-    Path root;
-
+class DamageTest extends DamagedDisks {
     @Test
     void aBadReadHaltsTheNodeWhichThenCopiesFromTheOthers() throws IOException {
         try (TestCluster cluster = filled(3)) {
@@ -138,101 +125,6 @@ class DamageTest {
     }
 
     @Test
-    void aLogThatDoesNotOpenIsReplacedAfterTheFoundersHaveLeft() throws IOException {
-        try (TestCluster cluster = filled(1)) {
-            for (String id : List.of("n2", "n3", "n4")) {
-                cluster.start(id);
-                cluster.node("n1").membership().add(cluster.member(id));
-                cluster.node("n1").membership().promote(id);
-            }
-            cluster.awaitReady().node("n2").membership().remove("n1");
-            cluster.crash("n1");
-            cluster.awaitReady().write("n2", "row");
-            cluster.awaitMarkOf("n2");
-            cluster.crash("n2");
-            Files.writeString(cluster.directory("n2").resolve("raft/log/CURRENT"), "garbage");
-            cluster.write("n3", "later");
-
-            cluster.start("n2");
-            assertThat(cluster.has("n2", "later")).isTrue();
-        }
-    }
-
-    /** Without its changes of members it would take itself for the only voter, and without its end for empty. */
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aLogWhoseMembersOrEndCannotBeReadDoesNotOpen(boolean members) throws IOException {
-        try (TestCluster cluster = filled(1)) {
-            for (String id : List.of("n2", "n3")) {
-                cluster.start(id);
-                cluster.node("n1").membership().add(cluster.member(id));
-                cluster.node("n1").membership().promote(id);
-            }
-            cluster.awaitReady().write("n1", "the last row");
-            cluster.awaitMarkOf("n1");
-            cluster.close();
-            cluster.start("n1"); // which turns the log into table files
-            cluster.crash("n1");
-            for (Path file : MoreFiles.listFiles(cluster.directory("n1").resolve("raft/log"))) {
-                String content = file.toString().endsWith(".sst") ? Files.readString(file, ISO_8859_1) : "";
-                if (members ? content.contains("Configuration") : content.contains("the last row")) {
-                    flip(file, members ? 20 : content.lastIndexOf("the last row"));
-                }
-            }
-
-            assertThatThrownBy(() -> cluster.start("n1")).hasMessageContaining("is damaged");
-            cluster.start("n2");
-            cluster.start("n3");
-            cluster.awaitReady().start("n1");
-            cluster.assertReplicasAgree();
-        }
-    }
-
-    @Test
-    void aLogThatDoesNotOpenIsReplacedOnlyBesideAGoodReplica() throws IOException {
-        try (TestCluster cluster = filled(3)) {
-            cluster.close();
-            Files.writeString(cluster.directory("n1").resolve("raft/log/CURRENT"), "garbage");
-            assertThatThrownBy(() -> cluster.start("n1")).hasMessageContaining("is damaged");
-            assertThat(cluster.directory("n1")).isDirectoryNotContaining("glob:**/damaged-*");
-
-            cluster.start("n2");
-            cluster.start("n3");
-            cluster.awaitReady().start("n1");
-            cluster.assertReplicasAgree();
-        }
-    }
-
-    @Test
-    void aStoreThatLacksItsManifestIsReplaced() throws IOException {
-        try (TestCluster cluster = filled(3)) {
-            cluster.crash("n2");
-            for (Path file : MoreFiles.listFiles(cluster.directory("n2").resolve("store/current"))) {
-                if (file.toString().contains("MANIFEST")) {
-                    Files.delete(file);
-                }
-            }
-            cluster.awaitReady().start("n2");
-            cluster.assertReplicasAgree();
-        }
-    }
-
-    @Test
-    void aSoundCopyThatFailsToOpenIsKept() throws IOException {
-        try (TestCluster cluster = filled(3)) {
-            cluster.close();
-            TestCluster.copy(cluster.directory("n1"), root.resolve("copy"));
-            Files.move(cluster.directory("n1"), root.resolve("original")); // which keeps its inodes taken
-            Files.move(root.resolve("copy"), cluster.directory("n1"));
-            try (Store _ = Store.open(cluster.directory("n1").resolve("store"))) {
-                assertThatThrownBy(() -> cluster.start("n1")).hasMessageContaining("lock");
-            }
-            assertThat(cluster.directory("n1")).isDirectoryNotContaining("glob:**/damaged-*");
-            assertThat(cluster.startAll().has("n1", "warm")).isTrue();
-        }
-    }
-
-    @Test
     void theOnlyCopyIsKeptThoughDamagedAndIsNotSavedAsABackup() throws IOException {
         try (TestCluster cluster = filled(1)) {
             flipABit(cluster, "n1");
@@ -260,18 +152,6 @@ class DamageTest {
     void aFullDiskDamageAndAStallAreToldApart(String failure, long freeMegabytes, DiskTrouble expected) {
         assertThat(DiskTrouble.of(failure, freeMegabytes << 20)).isEqualTo(expected);
         assertThat(expected.explain(failure, root).contains("copies from")).isEqualTo(expected == DiskTrouble.DAMAGED);
-    }
-
-    /** Every node has the row "cold" in a table file, and has not read it. */
-    private TestCluster filled(int voters) {
-        TestCluster cluster = new TestCluster(root.resolve("nodes"), voters).startAll();
-        cluster.node("n1").propose(insert("cold", VALUE)).join();
-        for (String id : cluster.ids()) {
-            cluster.node(id).sync().join();
-            Backups.save(cluster.node(id).store, root.resolve("flushes " + id));
-        }
-        cluster.write("n1", "warm");
-        return cluster;
     }
 
     private static void giveAStrayRowToN3(TestCluster cluster) {
@@ -312,12 +192,6 @@ class DamageTest {
                         .filter(file -> file.toString().endsWith(".sst"))
                         .toList(),
                 Comparator.comparingLong(file -> file.toFile().length()));
-    }
-
-    private static void flip(Path file, long at) throws IOException {
-        byte[] content = Files.readAllBytes(file);
-        content[Math.toIntExact(at)] ^= 1;
-        Files.write(file, content, StandardOpenOption.WRITE);
     }
 
     private static void assertHaltsAndIsRepaired(TestCluster cluster, String id) {

@@ -9,8 +9,6 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,7 +24,7 @@ class ForeignMarksTest {
 
     private final TestCluster.MemoryMarks marks = new TestCluster.MemoryMarks();
     private final List<String> halts = new ArrayList<>();
-    private Duration suspended = Duration.ZERO;
+    private final ManualClock clock = new ManualClock();
     private final TakeoverFence fence = fenceOf(OWN, halts::add);
 
     @Test
@@ -79,10 +77,10 @@ class ForeignMarksTest {
     }
 
     @Test
-    void norDoesOneFromBeforeTheMachineWasSuspended() {
+    void aLookFromBeforeTheMachineWasSuspendedConfirmsNothing() {
         fence.requireNotReplaced();
         marks.write(NOTICE, Longs.toByteArray(8));
-        suspended = Duration.ofHours(1);
+        clock.suspendFor(Duration.ofHours(1));
 
         assertThat(fence.allowsReads()).isFalse();
         assertThatThrownBy(fence::requireNotReplaced).isInstanceOf(UnavailableException.class);
@@ -111,10 +109,7 @@ class ForeignMarksTest {
 
     private TakeoverFence fenceOf(long cluster, Consumer<String> halt) {
         Member self = new Member("n1", "127.0.0.1", 1, 2);
-        InstantSource wall = () -> Instant.now().plus(suspended);
-        RaftConfig config = new RaftConfig(self, List.of(self), Path.of("unused"), marks)
-                .clock(MachineClock.withWall(wall))
-                .storageLease(Duration.ofSeconds(3));
+        RaftConfig config = new RaftConfig(self, List.of(self), Path.of("unused"), marks).clock(clock);
         return new TakeoverFence(config, () -> cluster, halt);
     }
 }

@@ -17,11 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -149,6 +151,12 @@ public final class TestCluster implements AutoCloseable {
     /** Stale if the row exists, so a second copy of it would show. */
     static Command insert(String key, byte[] value) {
         return new Command(null, List.of(new Condition.Absent(bytes(key))), List.of(new Edit.Put(bytes(key), value)));
+    }
+
+    /** A command with nothing but a key, which is minted at a time. */
+    static Command claim(long serial, Instant mintedAt) {
+        UUID key = new UUID(mintedAt.toEpochMilli() << 16 | 0x7000, Long.MIN_VALUE | serial);
+        return new Command(new Command.Claim(key, serial, bytes("outcome")), List.of(), List.of());
     }
 
     Member member(String id) {

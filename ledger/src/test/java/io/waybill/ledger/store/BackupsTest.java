@@ -59,7 +59,7 @@ class BackupsTest {
     }
 
     @Test
-    void butNoDraftInUseOnADiskWhoseClockIsBehind() throws IOException {
+    void noDraftInUseIsDeletedOnADiskWhoseClockIsBehind() throws IOException {
         Path own = Files.createDirectory(root.resolve(".saving-1"));
         Path running = Files.createDirectory(root.resolve(".saving-2"));
         for (Path draft : List.of(own, running)) {

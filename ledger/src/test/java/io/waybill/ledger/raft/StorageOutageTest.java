@@ -1,0 +1,88 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.bytes;
+import static io.waybill.ledger.raft.TestCluster.copy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.ledger.UnavailableException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a cluster does while storage is down, whether it runs on or starts. */
+class StorageOutageTest {
+    @TempDir
+    Path root;
+
+    @Test
+    void allVotersReadAndElectAndKeepTimeWithoutStorage() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n2", "before");
+            cluster.ids().forEach(id -> cluster.has(id, "before")); // so that each knows it to be committed
+            cluster.marks.down = true;
+            String next = cluster.others(cluster.leader()).getFirst();
+
+            cluster.node(next).membership().moveLeader(next);
+
+            assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "before"));
+            long time = cluster.node(next).now();
+            await().until(() -> cluster.node(next).now() > time + 3000);
+        }
+    }
+
+    @Test
+    void aSoleVoterDoesNotServeUntilItHasReadItsMark() {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            cluster.write("n1", "acknowledged");
+            cluster.crash("n1");
+            cluster.marks.down = true;
+
+            RaftLedger node = cluster.start("n1");
+            await().during(Duration.ofSeconds(9)).until(() -> !node.status().ready());
+
+            cluster.marks.down = false;
+            assertThat(cluster.has("n1", "acknowledged")).isTrue();
+        }
+    }
+
+    @Test
+    void votersThatAllGoBackAndStartWithoutStorageDoNotServe() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            List<String> ids = cluster.ids();
+            cluster.close();
+            for (String id : ids) {
+                copy(cluster.directory(id), root.resolve("old-" + id));
+            }
+            cluster.startAll().write("n1", "acknowledged");
+            cluster.close();
+
+            cluster.marks.down = true;
+            for (String id : ids) {
+                DiskFaults.rollBack(cluster.directory(id), root.resolve("old-" + id));
+                cluster.start(id);
+            }
+
+            assertThatThrownBy(() -> cluster.time.hurry(cluster.node("n1").sync()))
+                    .hasCauseInstanceOf(UnavailableException.class);
+        }
+    }
+
+    @Test
+    void votersThatAllStartWithoutStorageCommitNoWaitingCommand() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n1", "before");
+            cluster.marks.down = true;
+            cluster.proposeInVain(cluster.leader(), "waiting");
+            cluster.close();
+            cluster.founders.forEach(node -> cluster.start(node.id()));
+
+            cluster.time.hurry(cluster.node("n1").sync().exceptionally(_ -> null));
+            assertThat(cluster.node("n1").rows().get(bytes("waiting"))).isNull();
+        }
+    }
+}
