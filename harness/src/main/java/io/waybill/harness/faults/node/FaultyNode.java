@@ -29,7 +29,7 @@ public final class FaultyNode {
         Seams seams = new Seams(
                 () -> Instant.now().plusMillis(switches.clockOffsetMillis()),
                 switches::mayReach,
-                ledger -> bug.plantIn(new CrashingLedger(ledger, switches)),
+                ledger -> bug.plantIn(new CrashingLedger(ledger, switches), switches),
                 raft -> adjust(raft, bug));
         Node node = Node.start(config, seams);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));

@@ -25,9 +25,9 @@ public enum PlantedBug {
     /** A node trusts whatever disk it starts with. */
     NO_DISK_GUARD;
 
-    Ledger plantIn(Ledger real) {
+    Ledger plantIn(Ledger real, Switches switches) {
         return switch (this) {
-            case KEY_APART -> new KeyApart(real);
+            case KEY_APART -> new KeyApart(real, switches);
             case STALE_READS -> new StaleReads(real);
             case UNRECORDED_REFUSAL -> new UnrecordedRefusal(real);
             case EARLY_EXPIRY -> new EarlyExpiry(real);
@@ -36,8 +36,11 @@ public enum PlantedBug {
     }
 
     private static final class KeyApart extends ForwardingLedger {
-        KeyApart(Ledger real) {
+        private final Switches switches;
+
+        KeyApart(Ledger real, Switches switches) {
             super(real);
+            this.switches = switches;
         }
 
         @Override
@@ -47,8 +50,13 @@ public enum PlantedBug {
             }
             Command key = new Command(command.claim(), List.of(), List.of());
             return super.propose(new Command(null, command.conditions(), command.edits()))
-                    .thenComposeAsync(verdict ->
-                            verdict instanceof Verdict.Applied ? super.propose(key) : completedFuture(verdict));
+                    .thenComposeAsync(
+                            verdict -> verdict instanceof Verdict.Applied ? proposeKey(key) : completedFuture(verdict));
+        }
+
+        private CompletableFuture<Verdict> proposeKey(Command key) {
+            switches.reach(Switches.CrashPoint.BEFORE_SEPARATE_KEY);
+            return super.propose(key);
         }
     }
 

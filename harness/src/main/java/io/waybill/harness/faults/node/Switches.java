@@ -31,7 +31,9 @@ public final class Switches {
     public enum CrashPoint {
         BEFORE_PROPOSAL(1),
         BEFORE_APPLY(2),
-        BEFORE_REPLY(3);
+        BEFORE_REPLY(3),
+        /** Only a node with {@link PlantedBug#KEY_APART} has this moment. */
+        BEFORE_SEPARATE_KEY(4);
 
         private final int code;
 
