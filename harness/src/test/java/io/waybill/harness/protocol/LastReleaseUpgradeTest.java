@@ -1,10 +1,40 @@
 package io.waybill.harness.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
+import io.waybill.catalog.Lake;
 import io.waybill.cli.LocalService;
+import io.waybill.harness.protocol.Rest.Answer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTCatalog;
 import org.junit.jupiter.api.Test;
 
 class LastReleaseUpgradeTest extends UpgradeScenario {
-    private static final String LAST_RELEASE = "d2cc0ff";
+    private static final String LAST_RELEASE = "6335daf";
+    /** Enough that each node is likely to own some, and the others get them when it stops. */
+    private static final int TABLES = 6;
+
+    private final Multimap<Table, DataFile> rows = ArrayListMultimap.create();
+    private final List<Sent> sent = new ArrayList<>();
+
+    private record Sent(String key, String path, String body) {
+        /** Resends under the key, as clients do while tables change owners. */
+        Answer to(Rest node) {
+            return await().atMost(PATIENCE)
+                    .pollDelay(Duration.ZERO)
+                    .until(() -> node.keyed(key).post(path, body), answer -> answer.status() < 429);
+        }
+    }
 
     @Test
     void itsDataAndBackupsOpenWhole() throws Exception {
@@ -12,11 +42,60 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
         assertWhole();
     }
 
+    /** Old nodes apply what upgraded ones propose, and take over the tables that those have written. */
     @Test
-    void itsNodesServeBesideUpgradedOnes() throws Exception {
+    void itsNodesAreUpgradedOneAtATimeWhileEveryNodeCommits() throws Exception {
         fillOn(Release.at(LAST_RELEASE));
-        cluster.node("n1").restart();
-        cluster.nodes().forEach(LocalService::awaitReady);
+        try (RESTCatalog catalog = connect()) {
+            List<Table> tables = IntStream.range(0, TABLES)
+                    .mapToObj(number -> catalog.createTable(TableIdentifier.of("db", "mixed" + number), Commit.SCHEMA))
+                    .toList();
+            for (LocalService node : cluster.nodes()) {
+                node.restart();
+                commitThroughEveryRunningNode(tables);
+                assertThat(succeed(admin().get("/v1/admin/hashes"))
+                                .valueStream()
+                                .distinct())
+                        .as("the replicas' hashes once %s is upgraded", node)
+                        .hasSize(1);
+                node.stop();
+                commitThroughEveryRunningNode(tables);
+                node.start().awaitReady();
+            }
+            tables.forEach(table -> Lake.assertHolds(table, rows.get(table)));
+        }
         assertWhole();
+    }
+
+    /** Each node gets an append and a standard commit to each table, and must replay those that came before. */
+    private void commitThroughEveryRunningNode(List<Table> tables) throws IOException {
+        for (LocalService node : cluster.nodes()) {
+            if (!node.isRunning()) {
+                continue;
+            }
+            Rest rest = adminAt(node.awaitReady());
+            for (Sent earlier : sent) {
+                assertThat(earlier.to(rest).replayed())
+                        .as("%s replays %s", node, earlier)
+                        .isTrue();
+            }
+            sent.clear();
+            try (RESTCatalog catalog = connect(node)) {
+                for (Table table : tables) {
+                    TableIdentifier name = TableIdentifier.of("db", "mixed" + tables.indexOf(table));
+                    String path = "/v1/namespaces/db/tables/" + name.name();
+                    List<DataFile> files = Lake.files(table, 2);
+                    commit(rest, path + "/append", Bodies.append(table, files.subList(0, 1)));
+                    commit(rest, path, Bodies.standard(catalog.loadTable(name), files.subList(1, 2)));
+                    rows.putAll(table, files);
+                }
+            }
+        }
+    }
+
+    private void commit(Rest rest, String path, String body) {
+        Sent request = new Sent(Rest.newKey(), path, body);
+        succeed(request.to(rest));
+        sent.add(request);
     }
 }

@@ -243,9 +243,14 @@ abstract class UpgradeScenario {
         return page;
     }
 
-    private RESTCatalog connect() {
+    RESTCatalog connect() {
+        return connect(cluster.nodes().getFirst());
+    }
+
+    RESTCatalog connect(LocalService node) {
         Map<String, String> properties = new HashMap<>(cluster.clientProperties());
-        properties.put("token", tokenOf(adminCredential()));
+        properties.put("uri", node.uri().toString());
+        properties.put("token", tokenOf(adminCredential(), node));
         RESTCatalog catalog = new RESTCatalog();
         catalog.initialize("waybill", properties);
         return catalog;
@@ -255,13 +260,21 @@ abstract class UpgradeScenario {
         return as(adminCredential());
     }
 
-    private Rest as(String credential) {
-        return Rest.at(cluster.uris().getFirst()).with("Authorization", "Bearer " + tokenOf(credential));
+    Rest adminAt(LocalService node) {
+        return as(adminCredential(), node);
     }
 
-    private String tokenOf(String credential) {
+    private Rest as(String credential) {
+        return as(credential, cluster.nodes().getFirst());
+    }
+
+    private static Rest as(String credential, LocalService node) {
+        return Rest.at(node.uri()).with("Authorization", "Bearer " + tokenOf(credential, node));
+    }
+
+    private static String tokenOf(String credential, LocalService node) {
         String form = "grant_type=client_credentials&client_id=" + credential.replace(":", "&client_secret=");
-        return succeed(Rest.at(cluster.uris().getFirst())
+        return succeed(Rest.at(node.uri())
                         .with("Content-Type", "application/x-www-form-urlencoded")
                         .post("/v1/oauth/tokens", form))
                 .path("access_token")
@@ -276,7 +289,7 @@ abstract class UpgradeScenario {
         return "admin:" + SECRET;
     }
 
-    private static JsonNode succeed(Answer answer) {
+    static JsonNode succeed(Answer answer) {
         assertThat(answer.status()).as(answer.text()).isBetween(200, 201);
         return answer.json();
     }

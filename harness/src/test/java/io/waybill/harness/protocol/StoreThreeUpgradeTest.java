@@ -2,7 +2,7 @@ package io.waybill.harness.protocol;
 
 import org.junit.jupiter.api.Test;
 
-class UpgradeTest extends UpgradeScenario {
+class StoreThreeUpgradeTest extends UpgradeScenario {
     @Test
     void dataAndBackupsOf27a0e44OpenWhole() throws Exception {
         upgradeAndRestore("27a0e44");
