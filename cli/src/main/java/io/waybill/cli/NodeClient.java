@@ -112,8 +112,9 @@ public final class NodeClient {
         throw new Failure("No node answers at " + String.join(", ", silent) + ".");
     }
 
+    /** The time to connect includes a TLS handshake, which takes a new JVM seconds on a busy machine. */
     private static HttpClient.Builder builder() {
-        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(3));
+        return HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(Duration.ofSeconds(10));
     }
 
     private static JsonNode read(URI node, HttpResponse<String> response) {
