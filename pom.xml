@@ -25,8 +25,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <iceberg.version>1.12.0</iceberg.version>
-    <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <!-- Test classes of one module that run at once. ./waybill test sets it from the machine's size. -->
+    <argLine>@../testing/jvm.options</argLine>
+    <output>target</output>
+    <!-- Test classes of one module that Maven runs at once. -->
     <forks>1</forks>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF -Xep:MissingSummary:OFF -Xep:EnumOrdinal:OFF</errorprone>
   </properties>
@@ -204,6 +205,8 @@
   </dependencies>
 
   <build>
+    <!-- The lint compiles into a folder of its own, so that it can run while the tests do. -->
+    <directory>${project.basedir}/${output}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-resources-plugin</artifactId>
@@ -222,6 +225,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${forks}</forkCount>
         </configuration>
       </plugin>
       <plugin>
@@ -249,6 +253,37 @@
       <modules>
         <module>engines</module>
       </modules>
+    </profile>
+    <!-- Leaves what testing/run needs to start a module's tests without Maven. -->
+    <profile>
+      <id>queue</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <version>3.11.0</version>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test.classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
     <!-- The formatter and Error Prone check all code; NullAway checks main sources. -->
     <profile>

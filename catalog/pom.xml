@@ -49,9 +49,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The simulation schedules virtual threads itself, and those of a killed node never end. -->
-          <argLine>${argLine} --add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
-          <forkCount>${forks}</forkCount>
+          <argLine>${argLine} @src/test/jvm.options</argLine>
         </configuration>
       </plugin>
     </plugins>

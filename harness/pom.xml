@@ -114,12 +114,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${forks}</forkCount>
-        </configuration>
-      </plugin>
     </plugins>
   </build>
 

@@ -73,15 +73,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${forks}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

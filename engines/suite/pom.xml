@@ -55,7 +55,7 @@
         <configuration>
           <!-- As in the other modules, the checkout is then the parent directory. -->
           <workingDirectory>${project.basedir}/..</workingDirectory>
-          <argLine>${argLine} -Djdk.net.hosts.file=suite/src/test/resources/hosts -Dvertx.disableDnsResolver=true</argLine>
+          <argLine>${argLine} @suite/src/test/jvm.options</argLine>
           <systemPropertyVariables>
             <waybill.version>${project.version}</waybill.version>
           </systemPropertyVariables>

@@ -1,4 +1,5 @@
 import json
+import os
 import random
 import shutil
 import socket
@@ -6,6 +7,7 @@ import subprocess
 import threading
 import uuid
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -22,7 +24,9 @@ class Cluster:
     directory: Path
 
     def run(self, *arguments: str) -> None:
-        subprocess.run([LAUNCHER, *arguments, "--dir", self.directory], check=True)
+        # The load is light and soon over, and other tests share the machine.
+        brief = {"_JAVA_OPTIONS": "-Xmx512m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4"}
+        subprocess.run([LAUNCHER, *arguments, "--dir", self.directory], check=True, env=os.environ | brief)
 
     @property
     def nodes(self) -> list[dict[str, Any]]:
@@ -33,28 +37,36 @@ class Cluster:
         return [node["uri"] for node in self.nodes]
 
 
-def free_ports() -> int:
-    """The first of 100 ports that nothing listens on, below the range that the kernel hands out."""
+@contextmanager
+def claimed_ports() -> Iterator[int]:
+    """The first of 100 free ports. Holding the 99th claims the block, as Ports.claimFree does for Java's tests."""
 
     def is_free(port: int) -> bool:
         with socket.socket() as probe:
             return probe.connect_ex(("127.0.0.1", port)) != 0
 
-    while True:
-        first = random.randrange(10_000, 20_000, 100)
-        if all(is_free(port) for port in range(first, first + 100)):
-            return first
+    for first in random.sample(range(10_000, 20_000, 100), 100):
+        try:
+            claim = socket.create_server(("127.0.0.1", first + 98))
+        except OSError:
+            continue
+        with claim:
+            if all(is_free(first + offset) for offset in range(100) if offset != 98):
+                yield first
+                return
+    raise RuntimeError("No block of 100 ports is free from 10000 to 19999.")
 
 
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(tmp_path_factory.mktemp("cluster"))
-    try:
-        cluster.run("up", "--detach", "--port", str(free_ports()))
-        yield cluster
-    finally:
-        cluster.run("down")
-        shutil.rmtree(cluster.directory)
+    with claimed_ports() as first:
+        try:
+            cluster.run("up", "--detach", "--port", str(first))
+            yield cluster
+        finally:
+            cluster.run("down")
+            shutil.rmtree(cluster.directory)
 
 
 @pytest.fixture

@@ -44,7 +44,7 @@ abstract class OnACluster {
 
     @BeforeAll
     void startCluster(@TempDir Path dir) {
-        cluster = LocalCluster.in(dir).start();
+        cluster = LocalCluster.in(dir).brief().start();
     }
 
     @BeforeEach

@@ -5,27 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
 /** An earlier release, taken from this repository's history and built by its own launcher on first use. */
 record Release(Path checkout) {
     private static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
+    private static final int NO_HISTORY = 3;
 
     /** Skips the test in a copy of the sources that has no history. */
     static Release at(String commit) throws IOException, InterruptedException {
-        Path checkout = REPOSITORY.resolve(".waybill/releases/" + commit);
-        if (!Files.exists(checkout.resolve("waybill"))) {
-            Process lookUp = start(REPOSITORY, Map.of(), "git", "cat-file", "-e", commit + "^{commit}");
-            assumeTrue(lookUp.waitFor() == 0, "The history lacks " + commit);
-            Files.createDirectories(checkout);
-            finish(start(REPOSITORY, Map.of(), "sh", "-c", "git archive \"$0\" | tar -xC \"$1\"", commit, checkout));
-        }
-        Release release = new Release(checkout);
-        release.waybill(Map.of(), "build");
-        return release;
+        Process build = start(REPOSITORY, Map.of(), REPOSITORY.resolve("testing/release"), commit);
+        List<String> output = build.inputReader(UTF_8).readAllLines();
+        assumeTrue(build.waitFor() != NO_HISTORY, "The history lacks " + commit);
+        assertThat(build.exitValue()).as("the exit status after %s", output).isZero();
+        return new Release(Path.of(output.getLast()));
     }
 
     /** Runs one of its commands, which must succeed. */

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * whose first port this JVM holds, so that other test JVMs pass it by.
  */
 final class TestPorts {
-    private static final int BLOCK = 500;
+    private static final int BLOCK = 100;
     private static final ServerSocket CLAIM = claimBlock();
     private static int given;
 
