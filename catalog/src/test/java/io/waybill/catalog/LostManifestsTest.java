@@ -36,7 +36,7 @@ class LostManifestsTest extends OnOneTable {
     }
 
     @Test
-    void noFileIsAddedUntilItIsBack() {
+    void noFileIsAddedUntilTheManifestIsBack() {
         Reply reply = call(Operation.APPEND, appendOf(live));
         assertThat(reply.status()).isEqualTo(503);
         assertThat(text(reply)).contains(manifest);
@@ -84,7 +84,7 @@ class LostManifestsTest extends OnOneTable {
     }
 
     @Test
-    void soDoesAReplacement() {
+    void aReplacementMendsTheTable() {
         assertThat(append(live)).isEqualTo(503);
 
         Prepared replacement = Prepared.of(table, _ -> {});
@@ -97,7 +97,7 @@ class LostManifestsTest extends OnOneTable {
     }
 
     @Test
-    void itCanBeDropped() {
+    void theTableCanBeDropped() {
         assertThat(append(live)).isEqualTo(503);
         assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
     }
@@ -150,17 +150,41 @@ class LostManifestsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A census does not compare a manifest with what its list says of it",
-            withExceptions = AssertionError.class)
-    void oneThatIsCutShortAtTheEndOfABlockDoesNotPassForWhole() {
-        // Avro ends the header and each block with the same 16 bytes.
-        byte[] marker = Arrays.copyOfRange(content, content.length - 16, content.length);
-        catalog.io.addFile(manifest, Arrays.copyOf(content, Bytes.indexOf(content, marker) + marker.length));
-        append(Lake.file(table));
+    void aManifestThatIsCutShortAtTheEndOfABlockDoesNotPassForWhole() {
+        cutShort();
+        assertThat(append(Lake.file(table))).isEqualTo(503);
+        assertThat(append(Lake.file(table))).as("while the loss is remembered").isEqualTo(503);
+
         catalog.io.addFile(manifest, content);
 
         assertThat(append(live)).isEqualTo(422);
+    }
+
+    /** A merge would make the loss permanent, though the manifest can still be put back. */
+    @Test
+    void aManifestThatIsCutShortIsNotMerged() {
+        catalog.io.addFile(manifest, content);
+        assertThat(append(Lake.file(table))).as("which takes a whole census").isEqualTo(200);
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [
+                 {"action": "set-properties", "updates": {"commit.manifest.min-count-to-merge": "2"}}]}"""));
+        cutShort();
+        catalog.failOver();
+        for (int i = 0; i < 8; i++) {
+            assertThat(append(Lake.file(table))).isEqualTo(200);
+        }
+
+        catalog.io.addFile(manifest, content);
+        table.refresh();
+
+        assertThat(table.currentSnapshot().allManifests(catalog.io)).hasSizeLessThan(11);
+        assertThat(Lake.live(table, "main")).contains(live.location());
+    }
+
+    private void cutShort() {
+        // Avro ends the header and each block with the same 16 bytes.
+        byte[] marker = Arrays.copyOfRange(content, content.length - 16, content.length);
+        catalog.io.addFile(manifest, Arrays.copyOf(content, Bytes.indexOf(content, marker) + marker.length));
     }
 
     private int append(DataFile file) {

@@ -214,7 +214,6 @@ public final class Node implements AutoCloseable {
         storageProbe.start();
         liveness.start();
         repeat(this::negotiateFormat);
-        repeat(seals::record);
         Stream.of(Chore.values()).forEach(chore -> repeat(() -> catalog.sweep(chore, liveness::owns)));
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
@@ -245,7 +244,7 @@ public final class Node implements AutoCloseable {
     private CompletableFuture<Void> catchUp() {
         return raft.sync()
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
-                .thenRun(seals::enforce)
+                .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> access.agreeWithCluster());
     }
 

@@ -10,8 +10,10 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.tables.files.Parallel;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.io.FileIO;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,42 +22,59 @@ import org.slf4j.LoggerFactory;
  * Has all nodes agree on which volume a directory warehouse is. A new node cannot tell an empty mount point from a new
  * warehouse, so the ledger names a file that only the right volume has.
  */
-record WarehouseSeals(Ledger ledger, FileIO storage, List<String> warehouses) {
+final class WarehouseSeals {
     private static final Logger LOG = LoggerFactory.getLogger(WarehouseSeals.class);
+
+    private final Ledger ledger;
+    private final FileIO storage;
+    private final List<String> warehouses;
+
+    /** If two nodes seal a directory at once, the loser's seal is an idle empty file. */
+    private final String ownName = "volume-" + UUID.randomUUID();
+
+    WarehouseSeals(Ledger ledger, FileIO storage, List<String> warehouses) {
+        this.ledger = ledger;
+        this.storage = storage;
+        this.warehouses = storage instanceof LocalFileIO ? warehouses : List.of();
+    }
 
     /** From now on, this node's storage fails wherever a seal that its rows name is missing. */
     void enforce() {
-        if (storage instanceof LocalFileIO directories) {
-            for (String warehouse : warehouses) {
-                byte[] name = ledger.rows().get(key(warehouse));
-                if (name != null) {
-                    directories.requireSeal(warehouse, new String(name, UTF_8));
-                }
+        for (String warehouse : warehouses) {
+            byte[] name = ledger.rows().get(key(warehouse));
+            if (name != null) {
+                directories().requireSeal(warehouse, new String(name, UTF_8));
             }
         }
     }
 
-    /** Gives a seal to each directory that has none. If two nodes do so at once, the loser's is an idle empty file. */
-    void record() {
-        if (storage instanceof LocalFileIO directories) {
-            for (String warehouse : warehouses) {
-                try {
-                    seal(directories, warehouse);
-                } catch (RuntimeException e) {
-                    LOG.debug("The seal of {} is left for the next sweep", warehouse, e);
-                }
-            }
-        }
+    /**
+     * Seals each directory that has no seal yet, and enforces them all. A node serves only while this keeps succeeding, so
+     * no commit comes before the seals. It does not block, since the ledger's own threads call it.
+     */
+    CompletableFuture<Void> agreeWithCluster() {
+        return CompletableFuture.allOf(warehouses.stream()
+                        .filter(warehouse -> ledger.rows().get(key(warehouse)) == null)
+                        .map(warehouse -> CompletableFuture.runAsync(() -> seal(warehouse), Thread::startVirtualThread))
+                        .toArray(CompletableFuture[]::new))
+                .thenRun(this::enforce);
     }
 
-    private void seal(LocalFileIO directories, String warehouse) {
+    private void seal(String warehouse) {
+        try {
+            directories().writeSeal(warehouse, ownName);
+        } catch (UncheckedIOException e) {
+            // A directory that takes no seal takes no commit's files either, and must not stop work in the others.
+            LOG.debug("The seal of {} is left for later", warehouse, e);
+            return;
+        }
         byte[] key = key(warehouse);
-        if (ledger.rows().get(key) == null) {
-            String name = "volume-" + UUID.randomUUID();
-            directories.writeSeal(warehouse, name);
-            Edit put = new Edit.Put(key, name.getBytes(UTF_8));
-            Parallel.await(ledger.propose(new Command(null, List.of(new Condition.Absent(key)), List.of(put))));
-        }
+        Edit put = new Edit.Put(key, ownName.getBytes(UTF_8));
+        Parallel.await(ledger.propose(new Command(null, List.of(new Condition.Absent(key)), List.of(put))));
+    }
+
+    private LocalFileIO directories() {
+        return (LocalFileIO) storage;
     }
 
     private static byte[] key(String warehouse) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.waybill.storage.Storage;
+import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
@@ -16,17 +17,21 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node that uses Iceberg's S3FileIO takes no gateway's page for storage's answer either. */
 class IcebergS3GatewayTest {
     private static final String ROOT = "s3://warehouse";
     private static final String FILE = ROOT + "/file";
+    private static final String ICEBERGS = "org.apache.iceberg.aws.s3.S3FileIO";
 
     private final AtomicInteger requests = new AtomicInteger();
     private volatile int firstStatus;
@@ -42,10 +47,14 @@ class IcebergS3GatewayTest {
     void start() throws IOException {
         gateway = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 8, "/", this::answer);
         gateway.start();
+        open(ICEBERGS);
+    }
+
+    private void open(String type) {
         io = Storage.open(
                 List.of(ROOT),
                 Map.of(
-                        "io-impl", "org.apache.iceberg.aws.s3.S3FileIO",
+                        "io-impl", type,
                         "s3.endpoint",
                                 "http://127.0.0.1:" + gateway.getAddress().getPort(),
                         "s3.path-style-access", "true",
@@ -75,6 +84,37 @@ class IcebergS3GatewayTest {
         assertThatThrownBy(() -> warehouse.readIfPresent(FILE)).isInstanceOf(StorageException.class);
         assertThatThrownBy(() -> marks.read("mark")).isInstanceOf(RuntimeException.class);
         assertThatThrownBy(() -> marks.write("mark", new byte[1])).isInstanceOf(RuntimeException.class);
+    }
+
+    /** Such a page has the headers of any stored file, so only its size gives it away. */
+    @ParameterizedTest
+    @MethodSource("pagesAndClients")
+    void aPageThatIsItselfInS3DoesNotPassForACommitsDataFile(String page, String client) {
+        io.close();
+        open(client);
+        status = 200;
+        body = page;
+        headers = Map.of("ETag", "\"1\"", "x-amz-request-id", "1", "Content-Type", "application/json");
+
+        assertThatThrownBy(() -> warehouse
+                        .checkDataFiles(List.of(FILE), Map.of(FILE, 4096L))
+                        .forecast())
+                .isInstanceOf(StorageException.class);
+    }
+
+    static Stream<Arguments> pagesAndClients() {
+        return Stream.of("{}", "")
+                .flatMap(page ->
+                        Stream.of(ICEBERGS, LeanS3FileIO.class.getName()).map(it -> Arguments.of(page, it)));
+    }
+
+    @Test
+    void anEmptyPageThatIsItselfInS3IsNoStoredFile() {
+        status = 200;
+        headers = Map.of("ETag", "\"d41d8cd98f00b204e9800998ecf8427e\"", "x-amz-request-id", "1");
+
+        assertThatThrownBy(() -> marks.write("mark", new byte[1])).hasStackTraceContaining("a gateway's page");
+        marks.write("mark", new byte[0]);
     }
 
     @Test

@@ -44,12 +44,19 @@ class WarehouseSealsTest {
         assertThat(restarted.newInputFile(directory + "/second/file").exists()).isFalse();
     }
 
+    @Test
+    void aDirectoryThatTakesNoSealDoesNotKeepTheOthersFromTheirs() throws IOException {
+        Path blocked = Files.createFile(directory.resolve("blocked"));
+
+        start("n1", blocked.toString(), directory + "/lake");
+
+        assertThat(directory.resolve("lake/_waybill")).isDirectoryContaining("glob:**/volume-*");
+    }
+
     private LocalFileIO start(String node, String... warehouses) {
         LocalFileIO io = new LocalFileIO();
         io.requireMounted(List.of(warehouses), directory.resolve(node));
-        WarehouseSeals seals = new WarehouseSeals(ledger, io, List.of(warehouses));
-        seals.record();
-        seals.enforce();
+        new WarehouseSeals(ledger, io, List.of(warehouses)).agreeWithCluster().join();
         return io;
     }
 }

@@ -11,6 +11,9 @@ import org.apache.iceberg.io.FileIO;
 
 /** Chooses the FileIO for a warehouse. */
 public final class Storage {
+    /** Its replies pass through {@link io.waybill.storage.s3.PageInterceptor}. */
+    private static final String ICEBERG_S3 = "org.apache.iceberg.aws.s3.S3FileIO";
+
     private Storage() {}
 
     /** Opens the class that {@code io-impl} names, or else ours for the warehouse's scheme. */
@@ -33,7 +36,10 @@ public final class Storage {
                             "Unknown storage property '%s'. Those of the built-in S3 client start with s3. or client.",
                             name));
         }
-        return open(warehouses.getFirst(), properties);
+        FileIO io = open(warehouses.getFirst(), properties);
+        return io instanceof WholeFileIO || io.getClass().getName().equals(ICEBERG_S3)
+                ? io
+                : ConfirmingFileIO.around(io);
     }
 
     private static Class<? extends FileIO> defaultFor(String warehouse) {

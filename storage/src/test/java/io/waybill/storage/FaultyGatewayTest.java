@@ -28,12 +28,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What stands before storage can answer in its place. No such answer may pass for a file, its absence or its storing. */
 class FaultyGatewayTest {
     private static final String FILE = "s3://warehouse/file";
-    private static final String DIGEST = "ETag: \"d41d8cd98f00b204e9800998ecf8427e\"";
+    private static final String DIGEST = "ETag: \"0cc175b9c0f1b6a831c399e269772661\"";
     private static final String STORED = "HTTP/1.1 200 OK\r\n" + DIGEST + "\r\nContent-Length: 0\r\n\r\n";
 
     private interface Gateway {
@@ -99,10 +98,11 @@ class FaultyGatewayTest {
     }
 
     @Test
-    @ExpectedToFail("A page that the gateway fetched from S3, and that is not HTML, has the headers of any stored file")
-    void norIsOneThatIsNotHtml() {
-        gateway = (method, _) -> staticFile(method, "Content-Type: application/json\r\nx-amz-request-id: 1", "{}");
-        assertThatThrownBy(() -> io.newInputFile(FILE).exists()).isInstanceOf(UncheckedIOException.class);
+    void anEmptyPageThatIsItselfInS3IsNoStoredFile() {
+        gateway = (_, _) -> STORED.replace(DIGEST, "ETag: \"d41d8cd98f00b204e9800998ecf8427e\"");
+
+        assertThatThrownBy(() -> write(io, FILE, new byte[1])).isInstanceOf(UncheckedIOException.class);
+        write(io, FILE, new byte[0]);
     }
 
     /** The first try may yet reach storage, which its caller must know. */
@@ -115,7 +115,7 @@ class FaultyGatewayTest {
     }
 
     @Test
-    void butOneThatStorageTurnedAwayIs() {
+    void aDeletionThatStorageTurnedAwayIsTriedAgain() {
         AtomicInteger tries = new AtomicInteger();
         gateway = (method, _) -> tries.getAndIncrement() == 0
                 ? reply(method, 503, "<Error><Code>SlowDown</Code></Error>")

@@ -57,6 +57,7 @@ final class Connections implements AutoCloseable {
             @Nullable String range,
             boolean isStorages,
             boolean isWebPage,
+            boolean describesEmptyFile,
             byte[] body) {
         Response(HttpClientResponse http, long length, byte[] body) {
             this(
@@ -66,6 +67,7 @@ final class Connections implements AutoCloseable {
                     http.getHeader("content-range"),
                     StorageReplies.isStorages(http.headers().names(), http::getHeader),
                     StorageReplies.isWebPage(http::getHeader),
+                    StorageReplies.describesEmptyFile(http::getHeader),
                     body);
         }
     }

@@ -12,6 +12,7 @@ import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
 import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.interceptor.SdkExecutionAttribute;
+import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.SdkHttpResponse;
 
 /**
@@ -53,9 +54,15 @@ public final class PageInterceptor implements ExecutionInterceptor {
         Function<String, @Nullable String> header =
                 name -> reply.firstMatchingHeader(name).orElse(null);
         if (!StorageReplies.isStorages(reply.headers().keySet(), header)
-                || (reads && StorageReplies.isWebPage(header))) {
+                || (reads
+                        ? StorageReplies.isWebPage(header)
+                        : hasContent(context) && StorageReplies.describesEmptyFile(header))) {
             throw SdkClientException.create("The reply to " + operation + " is not storage's, but a gateway's page");
         }
+    }
+
+    private static boolean hasContent(Context.AfterTransmission upload) {
+        return upload.requestBody().flatMap(RequestBody::optionalContentLength).orElse(0L) > 0;
     }
 
     /** A deletion of which every try was refused gets the cause that {@link S3Client} gives it. */

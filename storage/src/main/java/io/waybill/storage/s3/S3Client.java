@@ -130,7 +130,9 @@ final class S3Client implements AutoCloseable {
             return response.body().length == 0;
         } else if (request.method().equals(HttpMethod.PUT)) {
             // Its type says nothing: some stores call their empty reply HTML.
-            return response.isStorages() && response.body().length == 0;
+            return response.isStorages()
+                    && response.body().length == 0
+                    && (request.length() == 0 || !response.describesEmptyFile());
         }
         return (response.isStorages() && !response.isWebPage())
                 || !request.query().isEmpty();

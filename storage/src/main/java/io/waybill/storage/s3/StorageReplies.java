@@ -16,6 +16,8 @@ final class StorageReplies {
 
     private static final Pattern BLOB_SERVICES_ETAG = Pattern.compile("\"\\p{XDigit}{8}-1\"");
 
+    private static final String MD5_OF_NOTHING = "d41d8cd98f00b204e9800998ecf8427e";
+
     private StorageReplies() {}
 
     static boolean isStorages(Collection<String> names, Function<String, @Nullable String> header) {
@@ -25,6 +27,12 @@ final class StorageReplies {
                         || DIGEST.matcher(etag).matches()
                         || (BLOB_SERVICES_ETAG.matcher(etag).matches()
                                 && "application/octet-stream".equals(header.apply("content-type"))));
+    }
+
+    /** An empty page that a gateway keeps in S3 differs only in this from the reply to an upload. */
+    static boolean describesEmptyFile(Function<String, @Nullable String> header) {
+        String etag = header.apply("etag");
+        return etag != null && Ascii.toLowerCase(etag).contains(MD5_OF_NOTHING);
     }
 
     /** Whether a failure is storage's own word that it has not carried a request out. A gateway's 502 or 504 is not. */

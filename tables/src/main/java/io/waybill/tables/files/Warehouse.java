@@ -1,5 +1,8 @@
 package io.waybill.tables.files;
 
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -24,6 +27,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -143,11 +147,14 @@ public final class Warehouse {
                     return;
                 }
                 // A gateway that does not tell sizes gives 0.
-                if (size > 0) {
-                    corrections.put(location, size);
-                } else if (readStart(location, 1).length == 0) {
+                if (size == 0 && readStart(location, 1).length > 0) {
+                    return;
+                }
+                confirmByListing(location, size);
+                if (size == 0) {
                     throw Refusal.missing(location, "File " + location + " is empty");
                 }
+                corrections.put(location, size);
             });
             passed = corrections.isEmpty();
             return corrections;
@@ -156,6 +163,27 @@ public final class Warehouse {
                 passesOwed.updateAndGet(owed -> Math.max(0, owed - 1));
             } else {
                 distrustChecks();
+            }
+        }
+    }
+
+    /**
+     * A size that contradicts the file's writer may be that of a gateway's error page, which passes for any file but not
+     * for a listing. A FileIO that cannot list is believed.
+     */
+    private void confirmByListing(String location, long size) {
+        if (io instanceof SupportsPrefixOperations listable) {
+            // A FileIO may spell the scheme and the authority in its own way.
+            String name = location.substring(location.lastIndexOf('/'));
+            try {
+                checkState(
+                        Iterables.any(
+                                listable.listPrefix(location),
+                                file -> file.location().endsWith(name) && file.size() == size),
+                        "It gave a size of %s bytes, which its listing does not show",
+                        size);
+            } catch (RuntimeException e) {
+                throw new StorageException(location, e);
             }
         }
     }

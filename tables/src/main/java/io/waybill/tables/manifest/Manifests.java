@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -80,22 +81,24 @@ public final class Manifests {
 
     /** Of a manifest that is in the table. */
     public List<FileEntry> entries(Manifest manifest) {
-        return FileEntry.readAll(manifest, open(manifest));
+        return read(manifest, file -> FileEntry.readAll(manifest, file));
     }
 
     /** What a function makes of them, unless that is null. The caller reserves memory for the result. */
     public <T> List<T> select(Manifest manifest, Function<FileEntry, @Nullable T> selector) {
-        return FileEntry.select(manifest, open(manifest), selector);
+        return read(manifest, file -> FileEntry.select(manifest, file, selector));
     }
 
     /** Visits them in fixed memory, for which it reads the manifest twice. */
     public void forEachEntry(Manifest manifest, Consumer<FileEntry> visitor) {
-        FileEntry.forEach(manifest, open(manifest), visitor);
+        AvroFile file = open(manifest);
+        FileEntry.forEach(manifest, file, visitor);
+        requireWhole(manifest, file);
     }
 
     /** The live files of a manifest that is in the table. */
     FileStream<LiveFile> liveFiles(Definition table, PartitionSpec spec, Manifest manifest) {
-        return LiveFile.open(manifest, open(manifest), table.formatVersion(), spec);
+        return read(manifest, file -> LiveFile.open(manifest, file, table.formatVersion(), spec));
     }
 
     /** The same for a copy, which must not take in what was written over the manifest. */
@@ -136,7 +139,9 @@ public final class Manifests {
     /** The live files of a delete manifest. */
     public List<DeleteFile> deleteFiles(Definition table, Manifest manifest) {
         byte[] bytes = warehouse.read(manifest.path());
-        AvroFile.open(manifest.path(), bytes).reserveRecords();
+        AvroFile file = AvroFile.open(manifest.path(), bytes);
+        requireWhole(manifest, file);
+        file.reserveRecords();
         List<DeleteFile> files = new ArrayList<>();
         forEach(
                 bytes,
@@ -172,6 +177,31 @@ public final class Manifests {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    private <T> T read(Manifest manifest, Function<AvroFile, T> reader) {
+        AvroFile file = open(manifest);
+        T result = reader.apply(file);
+        requireWhole(manifest, file);
+        return result;
+    }
+
+    /**
+     * An Avro file that is cut short at the end of a block still parses, so only its list shows the loss. Some writers
+     * list a wrong length, so a short file counts as damaged only if it also lacks live entries, or the list has no counts.
+     *
+     * @param file must have been read to its end, or its length is not known
+     */
+    private static void requireWhole(Manifest listed, AvroFile file) {
+        if (file.stored().length() >= listed.length()) {
+            return;
+        }
+        AtomicLong live = new AtomicLong();
+        FileEntry.forEach(listed, file, entry -> live.addAndGet(entry.isLive() ? 1 : 0));
+        if (!listed.hasCounts() || live.get() < listed.liveFiles()) {
+            throw Refusal.badRequest("Manifest %s is cut short: it has %d of the %d bytes that its list states"
+                    .formatted(listed.path(), file.stored().length(), listed.length()));
+        }
     }
 
     private AvroFile open(Manifest manifest) {
