@@ -6,6 +6,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
@@ -28,6 +30,12 @@ final class AvroEdits {
     }
 
     static void edit(InMemoryFileIO io, String location, Consumer<List<GenericRecord>> edit) {
+        edit(io, location, schema -> schema, edit);
+    }
+
+    /** @param schema edits the schema's JSON, and must leave the fields in their places */
+    static void edit(
+            InMemoryFileIO io, String location, UnaryOperator<String> schema, Consumer<List<GenericRecord>> edit) {
         List<GenericRecord> records = read(io, location);
         edit.accept(records);
         ByteArrayOutputStream edited = new ByteArrayOutputStream();
@@ -36,7 +44,7 @@ final class AvroEdits {
             in.getMetaKeys().stream()
                     .filter(key -> !key.startsWith("avro."))
                     .forEach(key -> out.setMeta(key, in.getMeta(key)));
-            out.create(in.getSchema(), edited);
+            out.create(new Schema.Parser().parse(schema.apply(in.getSchema().toString())), edited);
             for (GenericRecord record : records) {
                 out.append(record);
             }

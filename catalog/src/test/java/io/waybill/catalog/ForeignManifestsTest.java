@@ -46,8 +46,10 @@ class ForeignManifestsTest {
             "name":"status"      | "name":"state"     | 200
             "field-id":1000      | "field-id":1001    | 400
             "field-id":103       | "field-id":999     | 400
-            "field-id":          | "id":              | 400
-            "element-id":        | "id":              | 400
+            "field-id":          | "id":              | 200
+            "element-id":        | "id":              | 200
+            "field-id":1000      | "id":1000          | 200
+            "logicalType":"map"  | "kind":"map"       | 200
             "field-id":131       | "field-id":100     | 400
             "field-id":4}        | "field-id":3}      | 400
             """)
@@ -68,9 +70,10 @@ class ForeignManifestsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             "name":"manifest_path" | "name":"path" | 200
-            "field-id":            | "id":         | 400
+            "field-id":            | "id":         | 200
+            "field-id":501         | "field-id":500 | 400
             """)
-    void soDoesAList(String from, String to, int status) throws IOException {
+    void aListLandsIfBothReadersReadItAlike(String from, String to, int status) throws IOException {
         Prepared append = Prepared.append(table, catalog.newFile(7));
         edit(append.snapshot().manifestListLocation(), schema -> schema.replace(from, to), records -> records);
 

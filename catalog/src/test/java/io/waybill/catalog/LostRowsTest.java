@@ -6,15 +6,18 @@ import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.ForeignWriter.Habit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +84,121 @@ class LostRowsTest extends OnOneTable {
 
         assertThat(sendAsIfBuiltOnTheHead(retry).status()).isEqualTo(409);
         assertHolds(table, files.get(0));
+    }
+
+    /** Its summary looks like that of a writer which does not count the delete files that it drops. */
+    @Test
+    void anOldCompactionDoesNotDropALaterDeleteFile() {
+        List<DataFile> files = Lake.files(table, 2);
+        land(Prepared.append(table, files.get(0)));
+        Prepared retry = Prepared.of(
+                table,
+                t -> t.newRewrite()
+                        .deleteFile(files.get(0))
+                        .addFile(files.get(1))
+                        .commit());
+        table.newRowDelta().addDeletes(equalityDelete()).commit();
+
+        assertThat(sendAsIfBuiltOnTheHead(retry).status()).isEqualTo(409);
+        assertHolds(table, files.get(0));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUncountedDeleteFileGoesWithItsData(boolean olderDataStays) {
+        List<DataFile> files = Lake.files(table, 3);
+        land(Prepared.append(table, files.get(0)));
+        land(Prepared.append(table, files.get(1)));
+        DeleteFile deletes = FileMetadata.deleteFileBuilder(table.spec())
+                .ofPositionDeletes()
+                .withReferencedDataFile(files.get(1).location())
+                .withPath(Lake.write(table))
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+        table.newRowDelta().addDeletes(deletes).commit();
+        Prepared compaction = Prepared.of(table, t -> {
+            RewriteFiles rewrite =
+                    t.newRewrite().validateFromSnapshot(t.currentSnapshot().snapshotId());
+            files.subList(olderDataStays ? 1 : 0, 2).forEach(rewrite::deleteFile);
+            rewrite.deleteFile(deletes).addFile(files.get(2)).commit();
+        });
+
+        ObjectNode request = new ForeignWriter(catalog.io, Set.of(Habit.DROPS_MANIFESTS)).request(compaction);
+
+        assertThat(TestCatalog.metadata(call(Operation.COMMIT_TABLE, request))
+                        .currentSnapshot()
+                        .deleteManifests(catalog.io))
+                .isEmpty();
+        assertHolds(table, olderDataStays ? List.of(files.get(0), files.get(2)) : List.of(files.get(2)));
+    }
+
+    @Test
+    void anUncountedDeleteFileCannotGoWhileItsDataStays() {
+        DataFile file = file(table);
+        land(Prepared.append(table, file));
+        table.newRowDelta().addDeletes(equalityDelete()).commit();
+        Prepared overwrite =
+                Prepared.of(table, t -> t.newOverwrite().addFile(file(t)).commit());
+        AvroEdits.edit(
+                catalog.io,
+                overwrite.snapshot().manifestListLocation(),
+                list -> list.removeIf(manifest -> manifest.get("content").equals(1)));
+
+        assertThat(commit(overwrite).status()).isEqualTo(409);
+        assertHolds(table, file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstInsertThatLostDoesNotReplaceTheWinner(boolean rebase) {
+        List<DataFile> files = Lake.files(table, 2);
+        ObjectNode retry = Prepared.append(table, files.get(1)).request();
+        Snapshot head = land(Prepared.append(table, files.get(0))).snapshot();
+        baseIn(retry).put("snapshot-id", head.snapshotId());
+        snapshotIn(retry).put("sequence-number", head.sequenceNumber() + 1);
+
+        Reply answer = call(Operation.COMMIT_TABLE, retry, catalog.newKey(), rebase);
+
+        assertThat(answer.status()).isEqualTo(409);
+        assertHolds(table, files.get(0));
+    }
+
+    @Test
+    void anAppendThatNamesNoParentExtendsTheHeadThatItAsserts() {
+        List<DataFile> files = Lake.files(table, 2);
+        Snapshot head = land(Prepared.append(table, files.get(0))).snapshot();
+        ObjectNode request = Prepared.append(table, files.get(1)).request();
+        snapshotIn(request).remove("parent-snapshot-id");
+
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, request));
+
+        assertHolds(table, files);
+        assertThat(table.currentSnapshot().parentId()).isEqualTo(head.snapshotId());
+        assertThat(call(Operation.COMMIT_TABLE, request).status())
+                .as("its resend")
+                .isEqualTo(200);
+        assertThat(call(Operation.APPEND, appendOf(files.get(0))).status()).isEqualTo(422);
+        assertHolds(table, files);
+    }
+
+    /** In a table with a history, such a parent may have expired, and its files may be on their way out. */
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 409"})
+    void onlyATablesFirstSnapshotMayNameAnUnknownParent(boolean hasHistory, int status) {
+        if (hasHistory) {
+            land(Prepared.append(table, file(table)));
+        }
+        ObjectNode request = Prepared.of(
+                        table,
+                        t -> t.newFastAppend()
+                                .appendFile(file(t))
+                                .toBranch("copy")
+                                .commit())
+                .request();
+        snapshotIn(request).put("parent-snapshot-id", 7);
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(status);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListWriter;
 import io.waybill.tables.manifest.ManifestMerger;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
@@ -72,6 +73,7 @@ public final class Snapshots {
      * all its descendants until then, so it gets the time of its commit.
      */
     public void admit(Draft draft, SnapshotInfo sent, List<Manifest> list, Files files) {
+        files.manifests.values().forEach(WrittenSchema::requireIds);
         long latest = sent.timestampMillis() <= draft.timeMillis()
                 ? draft.timeMillis()
                 : timeOf(draft, draft.lineage().snapshot(sent.parentId()));

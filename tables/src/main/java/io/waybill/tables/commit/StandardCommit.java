@@ -63,9 +63,11 @@ public final class StandardCommit implements Change {
             Sender sender,
             Snapshots snapshots,
             Consumer<Refusal> doubts) {
-        UpdateLimits.check(request.updates());
         this.requirements = new Requirements(request.requirements());
-        this.updates = request.updates();
+        this.updates = replacesTable(request.updates())
+                ? request.updates()
+                : ImpliedParents.fillIn(request.updates(), requirements);
+        UpdateLimits.check(updates);
         this.consent = consent;
         this.doubts = doubts;
         this.needsFile = needsFile;
@@ -302,7 +304,7 @@ public final class StandardCommit implements Change {
     }
 
     /** REPLACE TABLE asserts nothing about the old history, but always sets the schema, the spec and the sort order. */
-    private boolean replacesTable() {
+    private static boolean replacesTable(List<MetadataUpdate> updates) {
         return Stream.of(
                         MetadataUpdate.SetCurrentSchema.class,
                         MetadataUpdate.SetDefaultPartitionSpec.class,
@@ -348,8 +350,10 @@ public final class StandardCommit implements Change {
             if (inTime && !snapshot.hasStaleEntries(draft.lineage(), inRequest)) {
                 snapshot.addUnchanged(draft, formatVersion, inRequest, uploads);
             } else if (inTime) {
-                // Only its list is made again. It keeps its sequence number, even one that skips ahead.
-                draft.raiseCounters(Math.max(0, info.sequenceNumber() - 1), 0);
+                // Only its list is made again. It keeps its sequence number and first row id, even if they skip ahead.
+                draft.raiseCounters(
+                        Math.max(0, info.sequenceNumber() - 1),
+                        formatVersion >= 3 ? requireNonNull(info.firstRowId()) : 0);
                 renumbered.put(info.id(), snapshot.addUnder(draft, formatVersion, parentId, inRequest, false, uploads));
             } else if (follows && info.keyId() != null) {
                 throw Refusal.lostRace("Snapshot " + info.id() + " is encrypted, and its parent had to be renumbered");
@@ -420,7 +424,8 @@ public final class StandardCommit implements Change {
             // A snapshot without a parent starts a new history. That must be meant, and not a first insert that lost.
             boolean asserted =
                     requirements.refs().stream().anyMatch(ref -> ref.refName().equals(branch));
-            if (snapshot.parentId() == null && (asserted ? !snapshot.is(DataOperations.APPEND) : replacesTable())) {
+            if (snapshot.parentId() == null
+                    && (asserted ? !snapshot.is(DataOperations.APPEND) : replacesTable(updates))) {
                 return null;
             }
             throw Refusal.lostRace("Snapshot %d has parent %d, but branch %s is at %d"

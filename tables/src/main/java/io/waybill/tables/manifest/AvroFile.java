@@ -7,6 +7,8 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Maps;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.Closeables;
 import com.google.common.io.CountingInputStream;
 import com.google.common.reflect.Reflection;
 import io.waybill.tables.Refusal;
@@ -19,6 +21,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -151,6 +154,38 @@ public final class AvroFile {
                 return source.get();
             }
         };
+    }
+
+    /** The same records under another schema, which must encode them alike. The file must have been read. */
+    AvroFile withSchema(String json) {
+        byte[] text = json.getBytes(UTF_8);
+        Schema other = SCHEMAS.get(ByteBuffer.wrap(text));
+        try (CountingInputStream file = new CountingInputStream(source.get())) {
+            Map<String, byte[]> fields = new AvroStream(file, _ -> true).header();
+            fields.put(DataFileConstants.SCHEMA, text);
+            byte[] header = AvroWriter.header(fields);
+            long replaced = file.getCount() - DataFileConstants.SYNC_SIZE;
+            AvroFile changed = new AvroFile(
+                    location,
+                    () -> new SequenceInputStream(new ByteArrayInputStream(header), openFrom(replaced)),
+                    storedBytes - replaced + header.length,
+                    unpacked == null ? null : new Unpacked(other, unpacked.blocks, unpacked.bytes));
+            changed.schema = other;
+            return changed;
+        } catch (IOException | IllegalArgumentException e) {
+            throw invalid(location, e);
+        }
+    }
+
+    private InputStream openFrom(long offset) {
+        InputStream file = source.get();
+        try {
+            ByteStreams.skipFully(file, offset);
+            return file;
+        } catch (IOException e) {
+            Closeables.closeQuietly(file);
+            throw invalid(location, e);
+        }
     }
 
     /** A small file without its {@linkplain #stored stored form}, for a cache. */

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.Deflater;
@@ -52,30 +53,34 @@ final class AvroWriter<T> {
             if (count > 0) {
                 seal();
             }
-            // A manifest's header holds the table's whole schema.
-            int headerBytes = schema.length
-                    + metadata.values().stream().mapToInt(String::length).sum()
-                    + 256;
-            Reservation.take(2L * headerBytes);
-            ByteArrayOutputStream header = new ByteArrayOutputStream(headerBytes);
-            Encoder out = EncoderFactory.get().directBinaryEncoder(header, null);
-            out.writeFixed(DataFileConstants.MAGIC);
-            out.writeLong(metadata.size() + 2L);
-            out.writeString(DataFileConstants.SCHEMA);
-            out.writeBytes(schema);
-            out.writeString(DataFileConstants.CODEC);
-            out.writeString(deflated ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC);
-            for (Map.Entry<String, String> entry : metadata.entrySet()) {
-                out.writeString(entry.getKey());
-                out.writeString(entry.getValue());
-            }
-            out.writeLong(0);
-            out.writeFixed(SYNC);
-            sealed.addFirst(header.toByteArray());
+            String codec = deflated ? DataFileConstants.DEFLATE_CODEC : DataFileConstants.NULL_CODEC;
+            Map<String, byte[]> fields = new LinkedHashMap<>();
+            fields.put(DataFileConstants.SCHEMA, schema);
+            fields.put(DataFileConstants.CODEC, codec.getBytes(UTF_8));
+            metadata.forEach((name, value) -> fields.put(name, value.getBytes(UTF_8)));
+            sealed.addAll(0, List.of(header(fields), SYNC));
             return Content.of(sealed).bytes();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** A file's start, up to its first sync marker. */
+    static byte[] header(Map<String, byte[]> fields) throws IOException {
+        // A manifest's header holds the table's whole schema.
+        int headerBytes =
+                fields.values().stream().mapToInt(value -> value.length).sum() + 256;
+        Reservation.take(2L * headerBytes);
+        ByteArrayOutputStream header = new ByteArrayOutputStream(headerBytes);
+        Encoder out = EncoderFactory.get().directBinaryEncoder(header, null);
+        out.writeFixed(DataFileConstants.MAGIC);
+        out.writeLong(fields.size());
+        for (Map.Entry<String, byte[]> field : fields.entrySet()) {
+            out.writeString(field.getKey());
+            out.writeBytes(field.getValue());
+        }
+        out.writeLong(0);
+        return header.toByteArray();
     }
 
     private void seal() throws IOException {

@@ -240,7 +240,7 @@ public final class FileEntry {
     }
 
     /** Whether its manifest reads in two ways, with other partitions and row counts, and nothing shows which is meant. */
-    boolean isAmbiguous() {
+    public boolean isAmbiguous() {
         return ambiguous;
     }
 
@@ -319,7 +319,7 @@ public final class FileEntry {
         switch (name) {
             case "status" -> status = in.readInt();
             case "snapshot_id" -> snapshotId = in.readLong();
-            case "sequence_number", "data_sequence_number" -> dataSequenceNumber = in.readLong();
+            case "sequence_number" -> dataSequenceNumber = in.readLong();
             case "file_sequence_number" -> fileSequenceNumber = in.readLong();
             case "data_file" ->
                 AvroFile.readFields(type, in, (inner, innerType) -> readFileField(inner, innerType, in));

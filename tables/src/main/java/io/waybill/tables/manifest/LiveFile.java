@@ -19,9 +19,9 @@ public record LiveFile(
     private static final int RECORD_COUNT = ManifestFormat.positionOf(DataFile.RECORD_COUNT.name());
 
     /** Refuses a manifest whose files could not be written again just as they are. */
-    public static FileStream<LiveFile> open(Manifest manifest, AvroFile avro, int formatVersion, PartitionSpec spec) {
-        List<FileEntry> entries = FileEntry.readAll(manifest, avro);
-        WrittenSchema.requireManifest(avro, spec);
+    public static FileStream<LiveFile> open(Manifest manifest, AvroFile stored, int formatVersion, PartitionSpec spec) {
+        List<FileEntry> entries = FileEntry.readAll(manifest, stored);
+        AvroFile avro = WrittenSchema.requireManifest(stored, spec);
         if (entries.stream().anyMatch(FileEntry::isAmbiguous)) {
             throw Refusal.badRequest("The fixed partition values of " + manifest.path() + " can be read in two ways");
         }

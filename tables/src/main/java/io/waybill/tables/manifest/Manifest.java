@@ -35,7 +35,7 @@ public record Manifest(
     /** As part of a snapshot. Until then its least sequence number counts only those that its entries spell out. */
     public Manifest addedBy(long snapshot, long sequence) {
         long least = minSequenceNumber == UNASSIGNED ? sequence : Math.min(minSequenceNumber, sequence);
-        return with(path, snapshot, sequence, least, firstRowId);
+        return with(path, length, snapshot, sequence, least, firstRowId);
     }
 
     /** A writer's manifest without the numbers that its list gave it, which may be those of an earlier attempt. */
@@ -46,7 +46,7 @@ public record Manifest(
                 .filter(Objects::nonNull)
                 .min(Long::compare)
                 .orElse(UNASSIGNED);
-        return with(path, snapshotId, UNASSIGNED, least, firstRowId);
+        return with(path, length, snapshotId, UNASSIGNED, least, firstRowId);
     }
 
     /**
@@ -99,12 +99,12 @@ public record Manifest(
     }
 
     public Manifest withFirstRowId(@Nullable Long rowId) {
-        return with(path, snapshotId, sequenceNumber, minSequenceNumber, rowId);
+        return with(path, length, snapshotId, sequenceNumber, minSequenceNumber, rowId);
     }
 
     /** The entry for a copy of the file. */
-    public Manifest at(String location) {
-        return with(location, snapshotId, sequenceNumber, minSequenceNumber, firstRowId);
+    public Manifest at(String location, long copysLength) {
+        return with(location, copysLength, snapshotId, sequenceNumber, minSequenceNumber, firstRowId);
     }
 
     /** A data manifest of which only the file is known. */
@@ -200,10 +200,11 @@ public record Manifest(
         return this;
     }
 
-    private Manifest with(String location, long snapshot, long sequence, long minSequence, @Nullable Long rowId) {
+    private Manifest with(
+            String location, long bytes, long snapshot, long sequence, long minSequence, @Nullable Long rowId) {
         return new Manifest(
                 location,
-                length,
+                bytes,
                 partitionSpecId,
                 content,
                 sequence,

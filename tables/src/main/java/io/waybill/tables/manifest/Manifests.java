@@ -111,12 +111,12 @@ public final class Manifests {
 
     /** The files in a manifest that a writer prepared for an append. */
     public FileStream<DataFile> addedFiles(IntFunction<PartitionSpec> specs, String location) {
-        AvroFile file = fetch(location);
-        Map<String, String> header = file.metadata();
+        AvroFile sent = fetch(location);
+        Map<String, String> header = sent.metadata();
         PartitionSpec spec =
                 specs.apply(Refusal.ifInvalid(() -> Integer.parseInt(header.getOrDefault("partition-spec-id", "0"))));
         Manifest manifest = Manifest.unlisted(location, 0, spec.specId());
-        List<FileEntry> entries = FileEntry.readAll(manifest, file);
+        List<FileEntry> entries = FileEntry.readAll(manifest, sent);
         if (!entries.stream().allMatch(entry -> entry.wasAddedBy(entry.snapshotId()) && entry.isWellFormed())
                 || !header.getOrDefault("content", "data").equals("data")) {
             throw Refusal.badRequest(location + " must hold only added data files, in Parquet, Avro or ORC");
@@ -124,7 +124,7 @@ public final class Manifests {
         if (!entries.stream().allMatch(FileEntry::fixedHasLength)) {
             throw Refusal.badRequest(location + " has partition values of Avro's type fixed; write them as bytes");
         }
-        WrittenSchema.requireManifest(file, spec);
+        AvroFile file = WrittenSchema.requireManifest(sent, spec);
         file.reserveLargestBlock();
         return new FileStream<>(entries, consumer -> {
             long reserved = 2 * file.stored().length();

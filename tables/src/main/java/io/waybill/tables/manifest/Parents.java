@@ -29,12 +29,15 @@ public final class Parents {
         this.superseded = cache(cacheBytes / 8);
     }
 
-    /** Null only if there is to be no parent. */
+    /** Null if there is to be no parent, or if a table's first snapshot names one from wherever its history began. */
     public @Nullable Listed get(Lineage table, @Nullable Long snapshotId) {
         if (snapshotId == null) {
             return null;
         }
         Receipt receipt = receiptOf(table, snapshotId);
+        if (receipt == null && table.hasNoHistory()) {
+            return null;
+        }
         Listed known = cached(receipt);
         if (known != null) {
             return known;

@@ -42,29 +42,51 @@ public final class WrittenSchema {
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
     /**
+     * @param lacking a field that has no id, if there is one
      * @param flaw why readers would fail on it or disagree, if they would
      * @param valuedFields how many of the partition's fields can hold a value
      */
-    private record Ids(Set<Integer> all, @Nullable String flaw, List<Integer> partition, int valuedFields) {}
+    private record Ids(
+            Set<Integer> all,
+            @Nullable String lacking,
+            @Nullable String flaw,
+            List<Integer> partition,
+            int valuedFields) {}
 
     private WrittenSchema() {}
 
-    /** The name that the spec gives a field. Its own counts only in the oldest files, which have no ids. */
+    /** The name that the spec gives a field. Its own counts only if it has no id. */
     static String nameOf(Schema.Field field) {
         Integer id = idOf(field);
         NestedField known = FIELDS.get(id);
         return id == null ? field.name() : known == null ? "" : known.name();
     }
 
-    /** Refuses a manifest list that one of the readers could not read. */
-    public static void requireList(AvroFile list) {
-        requireIds(list.location(), list.schema(), NEEDED_IN_LIST);
+    /** Whether it must be copied before PyIceberg can read it. Iceberg's Java library goes by names in a file without ids. */
+    public static boolean lacksIds(AvroFile file) {
+        return ids(file.schema()).lacking != null;
     }
 
-    /** Refuses a manifest that one of the readers could not read, or would read wrongly. */
-    public static void requireManifest(AvroFile manifest, PartitionSpec spec) {
-        requireIds(manifest.location(), manifest.schema(), NEEDED_IN_MANIFEST);
+    public static void requireIds(AvroFile file) {
+        if (lacksIds(file)) {
+            throw Refusal.badRequest("In %s, the field %s has no id, so PyIceberg cannot read it"
+                    .formatted(file.location(), ids(file.schema()).lacking));
+        }
+    }
+
+    /** Refuses a manifest list that one of the readers could not read. */
+    public static void requireList(AvroFile list) {
+        requireFields(list, NEEDED_IN_LIST);
+    }
+
+    /** Returns the manifest with any ids that it lacks, and refuses it if a reader would still fail on it or misread it. */
+    public static AvroFile requireManifest(AvroFile written, PartitionSpec spec) {
+        AvroFile manifest = lacksIds(written)
+                ? written.withSchema(Refusal.ifInvalid(() -> MissingIds.fillIn(written.schema(), spec)))
+                : written;
+        requireFields(manifest, NEEDED_IN_MANIFEST);
         requirePartition(manifest.location(), manifest.schema(), spec);
+        return manifest;
     }
 
     /**
@@ -86,8 +108,10 @@ public final class WrittenSchema {
         }
     }
 
-    private static void requireIds(String location, Schema schema, List<Integer> needed) {
-        Ids ids = ids(schema);
+    private static void requireFields(AvroFile file, List<Integer> needed) {
+        requireIds(file);
+        String location = file.location();
+        Ids ids = ids(file.schema());
         if (ids.flaw != null) {
             throw Refusal.badRequest("In %s, %s".formatted(location, ids.flaw));
         }
@@ -99,7 +123,8 @@ public final class WrittenSchema {
     private static Ids ids(Schema record) {
         return IDS.get(record, _ -> {
             List<String> flaws = new ArrayList<>();
-            findFlaws(record, "", flaws, Sets.newIdentityHashSet());
+            List<String> lacking = new ArrayList<>();
+            findFlaws(record, "", lacking, flaws, Sets.newIdentityHashSet());
             // Readers look for each id at its own level.
             Map<Integer, Schema.Field> top = byId(record);
             Map<Integer, Schema.Field> file = byId(typeOf(top.get(DATA_FILE)));
@@ -108,6 +133,7 @@ public final class WrittenSchema {
             List<Schema.Field> partition = fieldsOf(typeOf(file.get(DataFile.PARTITION_ID)));
             return new Ids(
                     all,
+                    Iterables.getFirst(lacking, null),
                     Iterables.getFirst(flaws, null),
                     partition.stream()
                             .map(field -> Objects.requireNonNullElse(idOf(field), -1))
@@ -142,39 +168,36 @@ public final class WrittenSchema {
                 .stream().filter(type -> type.getType() != Schema.Type.NULL).toList();
     }
 
-    private static void findFlaws(Schema type, String name, List<String> flaws, Set<Schema> seen) {
+    private static void findFlaws(
+            Schema type, String name, List<String> lacking, List<String> flaws, Set<Schema> seen) {
         if (!seen.add(type)) {
             return;
         }
         switch (type.getType()) {
-            case UNION -> type.getTypes().forEach(branch -> findFlaws(branch, name, flaws, seen));
+            case UNION -> type.getTypes().forEach(branch -> findFlaws(branch, name, lacking, flaws, seen));
             case ARRAY -> {
                 if (type.getObjectProp("element-id") == null && !"map".equals(type.getProp("logicalType"))) {
-                    flaws.add(lacksId(name + ".element"));
+                    lacking.add(name + ".element");
                 }
-                findFlaws(type.getElementType(), name, flaws, seen);
+                findFlaws(type.getElementType(), name, lacking, flaws, seen);
             }
             case RECORD -> {
                 Set<Integer> ids = new HashSet<>();
                 for (Schema.Field field : type.getFields()) {
                     Integer id = idOf(field);
                     if (id == null) {
-                        flaws.add(lacksId(field.name()));
+                        lacking.add(field.name());
                     } else if (!ids.add(id)) {
                         flaws.add("two fields have the id " + id);
                     } else if (!name.equals(DataFile.PARTITION_NAME) && !hasItsType(field, FIELDS.get(id))) {
                         flaws.add("the field %s has a type that the spec does not give the id %d"
                                 .formatted(field.name(), id));
                     }
-                    findFlaws(field.schema(), nameOf(field), flaws, seen);
+                    findFlaws(field.schema(), nameOf(field), lacking, flaws, seen);
                 }
             }
             default -> {}
         }
-    }
-
-    private static String lacksId(String field) {
-        return "the field " + field + " has no id, so PyIceberg cannot read it";
     }
 
     /** A reader that skips a field goes by its written type, and one that wants it by the spec's. They must keep in step. */
@@ -204,14 +227,17 @@ public final class WrittenSchema {
         };
     }
 
-    private static Map<Integer, NestedField> specsFields() {
-        StructType entry = StructType.of(
+    static StructType entryType(StructType partition) {
+        return StructType.of(
                 NestedField.required(0, "status", Types.IntegerType.get()),
                 NestedField.optional(1, "snapshot_id", Types.LongType.get()),
-                NestedField.required(DATA_FILE, "data_file", DataFile.getType(StructType.of())),
+                NestedField.required(DATA_FILE, "data_file", DataFile.getType(partition)),
                 NestedField.optional(3, "sequence_number", Types.LongType.get()),
                 NestedField.optional(4, "file_sequence_number", Types.LongType.get()));
-        Map<Integer, NestedField> fields = new HashMap<>(TypeUtil.indexById(entry));
+    }
+
+    private static Map<Integer, NestedField> specsFields() {
+        Map<Integer, NestedField> fields = new HashMap<>(TypeUtil.indexById(entryType(StructType.of())));
         fields.putAll(TypeUtil.indexById(ManifestFile.schema().asStruct()));
         return fields;
     }

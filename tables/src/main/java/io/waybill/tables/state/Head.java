@@ -45,7 +45,10 @@ public record Head(
 
     /** The head of a table, or null if there is no such table. */
     public static @Nullable Head read(Rows rows, long tableId) {
-        byte[] row = rows.get(key(tableId));
+        return parse(rows.get(key(tableId)), tableId);
+    }
+
+    static @Nullable Head parse(byte @Nullable [] row, long tableId) {
         if (row == null) {
             return null;
         }

@@ -82,6 +82,13 @@ public final class Lineage {
                 : SnapshotRefParser.fromJson(new String(json, UTF_8)).snapshotId();
     }
 
+    /** Whether no snapshot has ever landed in the table, apart from those of a commit that is being built. */
+    public boolean hasNoHistory() {
+        return requireNonNullElse(Head.parse(rows.get(Head.key(tableId)), tableId), Head.NONE)
+                        .snapshotsAdded()
+                == 0;
+    }
+
     public boolean retains(long snapshotId) {
         return rows.get(key(snapshotId)) != null;
     }

@@ -82,7 +82,7 @@ class ReusedNamesTest {
         NewManifest built = builder.build();
         String location = root + "/t/metadata/" + name + ".avro";
         io.addFile(location, built.bytes());
-        return built.manifest().at(location).addedBy(42, 1);
+        return built.manifest().at(location, built.bytes().length).addedBy(42, 1);
     }
 
     private Draft newTable() {

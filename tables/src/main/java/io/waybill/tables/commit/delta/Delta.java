@@ -13,6 +13,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.SnapshotInfo;
@@ -53,11 +54,16 @@ public record Delta(
         NeededDeletes needed,
         FileCheck check) {
 
-    /** Reads a snapshot's new manifests, and refuses it if it loses a file unannounced. */
+    /**
+     * Reads a snapshot's new manifests, and refuses it if it loses a file unannounced.
+     *
+     * @param isFirst whether it begins its table's history, so that it can bring no deleted file back
+     */
     static Delta inspect(
             SnapshotInfo snapshot,
             List<Manifest> sentList,
             List<Manifest> parentList,
+            boolean isFirst,
             SentFiles sent,
             Manifests manifests) {
         Warehouse warehouse = manifests.warehouse();
@@ -85,14 +91,16 @@ public record Delta(
             List<FileEntry> after = filter(entries, FileEntry::isLive);
             List<FileEntry> gained = except(after, identities(before));
             List<FileEntry> lost = except(before, identities(after));
-            List<FileEntry> undeclared = except(lost, identities(removed));
-            exact &= undeclared.isEmpty() && except(gained, identities(added)).isEmpty();
+            exact &= except(lost, identities(removed)).isEmpty()
+                    && except(gained, identities(added)).isEmpty();
             // A snapshot that is not exact cannot be written again, and so keeps the ids that its files inherit.
             staleFiles = renumbers(snapshot, before, after)
                     || restatesRowIds(snapshot, before, exact ? after : filter(after, FileEntry::hasRowId));
             if (!exact) {
-                requireAnnounced(snapshot, list, lost, undeclared);
-                requireNoneRevived(snapshot, gained);
+                StaleLists.requireLossesMeant(snapshot, sentList, created, lost);
+                if (!isFirst) {
+                    StaleLists.requireNoneRevived(snapshot, gained);
+                }
                 requireNoneAddedAnew(snapshot, before, except(added, identities(removed)), lost, parentList);
                 added = gained;
                 removed = lost;
@@ -118,7 +126,9 @@ public record Delta(
                 added,
                 except(removed, identities(needed.files())),
                 exact,
-                !claims.hold() || !needed.files().isEmpty() || created.stream().anyMatch(Contents::isTransient),
+                !claims.hold()
+                        || !needed.files().isEmpty()
+                        || created.stream().anyMatch(it -> it.isTransient() || WrittenSchema.lacksIds(it.file())),
                 staleFiles,
                 needed,
                 check);
@@ -225,41 +235,16 @@ public record Delta(
         return paths;
     }
 
-    /** A list that was built on an older parent than the snapshot names drops other writers' files without a word. */
-    private static void requireAnnounced(
-            SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> removed, List<FileEntry> undeclared) {
-        boolean truncates = snapshot.is(DataOperations.DELETE) && liveFiles(list) == 0 && !keepsCounts(snapshot);
-        if (!undeclared.isEmpty() && !truncates && removed.size() > announcedRemovals(snapshot)) {
-            throw loses(snapshot, undeclared.getFirst());
-        }
-    }
-
     public static long announcedRemovals(SnapshotInfo snapshot) {
         return requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L)
                 + requireNonNullElse(snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L);
-    }
-
-    /** Such a list also brings back the files that other writers have deleted since. */
-    private static void requireNoneRevived(SnapshotInfo snapshot, List<FileEntry> added) {
-        long announced = requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L)
-                + requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_DELETE_FILES_PROP), 0L);
-        List<FileEntry> others = filter(added, file -> !file.wasAddedBy(snapshot.id()));
-        if (!others.isEmpty() && (keepsCounts(snapshot) || snapshot.parentId() != null) && added.size() > announced) {
-            throw Refusal.conflict(
-                    "Snapshot %d would bring back %s, which its parent lacks: its manifest list is out of date"
-                            .formatted(snapshot.id(), others.getFirst().path()));
-        }
-    }
-
-    private static boolean keepsCounts(SnapshotInfo snapshot) {
-        return snapshot.summary().keySet().stream().anyMatch(key -> key.endsWith("-files"));
     }
 
     private static void requireConsistent(
             SnapshotInfo snapshot, List<Manifest> list, List<FileEntry> added, List<FileEntry> removed) {
         if (snapshot.is(DataOperations.APPEND)) {
             removed.stream().filter(FileEntry::isData).findFirst().ifPresent(file -> {
-                throw loses(snapshot, file);
+                throw StaleLists.loses(snapshot, file);
             });
         }
         if (added.isEmpty() && requireNonNullElse(snapshot.count(SnapshotSummary.ADDED_FILES_PROP), 0L) > 0) {
@@ -286,11 +271,6 @@ public record Delta(
                     throw Refusal.conflict("Snapshot %d names %s, which the catalog wrote for another snapshot"
                             .formatted(snapshot.id(), file));
                 });
-    }
-
-    private static Refusal loses(SnapshotInfo snapshot, FileEntry file) {
-        return Refusal.conflict("Snapshot %d would lose %s, which its parent has: its manifest list is out of date"
-                .formatted(snapshot.id(), file.path()));
     }
 
     public static long liveFiles(List<Manifest> list) {

@@ -134,9 +134,10 @@ public final class SentSnapshot {
         Object parent = baseInRequest != null ? baseInRequest.delta : Parents.receiptOf(table, baseId);
         if (delta == null || !Objects.equals(parent, comparedWith)) {
             OrphanedSnapshot.Base base = base(table, parentInRequest);
+            boolean isFirst = baseInRequest == null && parent == null && table.hasNoHistory();
             comparedWith = parent;
             missesDeletes = baseInRequest != null && baseInRequest.hidesDeletes();
-            delta = new Once<>(() -> compare(steps, base));
+            delta = new Once<>(() -> compare(steps, base, isFirst));
         }
         if (missesDeletes && delta.get().rewritesRows()) {
             throw Refusal.badRequest(
@@ -150,12 +151,12 @@ public final class SentSnapshot {
         return missesDeletes || !requireNonNull(delta).get().needed().files().isEmpty();
     }
 
-    private Delta compare(List<SentSnapshot> steps, OrphanedSnapshot.Base base) {
+    private Delta compare(List<SentSnapshot> steps, OrphanedSnapshot.Base base, boolean isFirst) {
         survives = false;
         List<Manifest> parentList = base.list();
         if (steps.size() == 1 && parentList != null) {
             try {
-                return Delta.inspect(sent, list.get(), parentList, files, manifests);
+                return Delta.inspect(sent, list.get(), parentList, isFirst, files, manifests);
             } catch (Refusal refusal) {
                 if (!outlivesParent()
                         || !manifests
@@ -241,7 +242,7 @@ public final class SentSnapshot {
         }
         Delta read = inspect(table, parentInRequest);
         return files.areTransient()
-                || (read.staleList() && !survives)
+                || ((read.staleList() || WrittenSchema.lacksIds(listFile.get())) && !survives)
                 || read.staleFiles()
                 || !read.check().corrections().isEmpty();
     }
@@ -375,7 +376,7 @@ public final class SentSnapshot {
         for (SentFiles.Contents own : read.created()) {
             Manifest manifest = own.manifest();
             Warehouse.requireUnambiguous(manifest.path());
-            WrittenSchema.requireManifest(own.file(), table.metadata().spec(manifest.partitionSpecId()));
+            var _ = WrittenSchema.requireManifest(own.file(), table.metadata().spec(manifest.partitionSpecId()));
             if (table.formatVersion() >= 2 && !manifest.hasCounts()) {
                 throw Refusal.badRequest("The manifest list gives no file and row counts for " + manifest.path());
             }

@@ -14,6 +14,7 @@ import io.waybill.tables.manifest.LiveFile;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.manifest.SplitBuilder;
+import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.KnownDirectories;
@@ -167,12 +168,17 @@ public final class ManifestRebaser {
 
     /**
      * Takes one of the writer's manifests whole. Clients cache list entries by path, and would write the old numbers
-     * back, so a manifest that gets new ones is copied.
+     * back, so a manifest that gets new ones is copied. So is one that lacks field ids.
      */
     private void adopt(Contents own) {
         Manifest manifest = own.manifest();
+        boolean lacksIds = WrittenSchema.lacksIds(own.file());
+        AvroFile file = lacksIds
+                ? WrittenSchema.requireManifest(own.file(), table.metadata().spec(manifest.partitionSpecId()))
+                : own.file();
         if (manifest.snapshotId() != snapshotId) {
-            kept.put(manifest.path(), manifest);
+            Manifest earlier = lacksIds ? upload(manifest, file) : manifest;
+            kept.put(earlier.path(), earlier);
             return;
         }
         if (lacksRanges(own) && !manifest.hasDeletedFiles() && split(own)) {
@@ -180,12 +186,19 @@ public final class ManifestRebaser {
         }
         if (manifest.sequenceNumber() != sequence
                 || own.isTransient()
+                || lacksIds
                 || (table.formatVersion() >= 3 && manifest.isData())) {
-            manifest = manifest.at(manifests.newLocation(table, "m")).withFirstRowId(null);
-            uploads.putShared(manifest.path(), own.file()::stored);
+            manifest = upload(manifest, file).withFirstRowId(null);
         }
         created.add(manifest.unnumbered(own.entries()));
-        contents.put(manifest.path(), own.file());
+        contents.put(manifest.path(), file);
+    }
+
+    private Manifest upload(Manifest original, AvroFile file) {
+        Manifest copy =
+                original.at(manifests.newLocation(table, "m"), file.stored().length());
+        uploads.putShared(copy.path(), file::stored);
+        return copy;
     }
 
     /** Takes only the files that the writer added and removed, and writes manifests for them where needed. */

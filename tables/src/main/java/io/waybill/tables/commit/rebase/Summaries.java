@@ -2,11 +2,14 @@ package io.waybill.tables.commit.rebase;
 
 import static java.util.Objects.requireNonNullElse;
 import static org.apache.iceberg.SnapshotSummary.ADDED_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.ADDED_DVS_PROP;
 import static org.apache.iceberg.SnapshotSummary.ADDED_EQ_DELETES_PROP;
 import static org.apache.iceberg.SnapshotSummary.ADDED_FILES_PROP;
 import static org.apache.iceberg.SnapshotSummary.ADDED_FILE_SIZE_PROP;
 import static org.apache.iceberg.SnapshotSummary.ADDED_POS_DELETES_PROP;
 import static org.apache.iceberg.SnapshotSummary.ADDED_RECORDS_PROP;
+import static org.apache.iceberg.SnapshotSummary.ADD_EQ_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.ADD_POS_DELETE_FILES_PROP;
 import static org.apache.iceberg.SnapshotSummary.CREATED_MANIFESTS_COUNT;
 import static org.apache.iceberg.SnapshotSummary.DELETED_FILES_PROP;
 import static org.apache.iceberg.SnapshotSummary.DELETED_RECORDS_PROP;
@@ -26,51 +29,76 @@ import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_POS_DELETES_PROP;
 import static org.apache.iceberg.SnapshotSummary.TOTAL_RECORDS_PROP;
 
-import com.google.common.primitives.Longs;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The fields of a snapshot's summary that depend on its parent. */
+/** The counts and totals in the summary of a snapshot that the catalog builds. */
 public final class Summaries {
-    private record Total(String total, String added, String removed) {}
+    /** @param total null if summaries keep none */
+    private record Count(@Nullable String total, String added, String removed, ToLongFunction<FileEntry> of) {}
 
-    private static final List<Total> TOTALS = List.of(
-            new Total(TOTAL_RECORDS_PROP, ADDED_RECORDS_PROP, DELETED_RECORDS_PROP),
-            new Total(TOTAL_FILE_SIZE_PROP, ADDED_FILE_SIZE_PROP, REMOVED_FILE_SIZE_PROP),
-            new Total(TOTAL_DATA_FILES_PROP, ADDED_FILES_PROP, DELETED_FILES_PROP),
-            new Total(TOTAL_DELETE_FILES_PROP, ADDED_DELETE_FILES_PROP, REMOVED_DELETE_FILES_PROP),
-            new Total(TOTAL_POS_DELETES_PROP, ADDED_POS_DELETES_PROP, REMOVED_POS_DELETES_PROP),
-            new Total(TOTAL_EQ_DELETES_PROP, ADDED_EQ_DELETES_PROP, REMOVED_EQ_DELETES_PROP));
+    private static final List<Count> COUNTS = List.of(
+            new Count(TOTAL_RECORDS_PROP, ADDED_RECORDS_PROP, DELETED_RECORDS_PROP, rows(FileEntry::isData)),
+            new Count(
+                    TOTAL_FILE_SIZE_PROP, ADDED_FILE_SIZE_PROP, REMOVED_FILE_SIZE_PROP, FileEntry::contentSizeInBytes),
+            new Count(TOTAL_DATA_FILES_PROP, ADDED_FILES_PROP, DELETED_FILES_PROP, files(FileEntry::isData)),
+            new Count(
+                    TOTAL_DELETE_FILES_PROP,
+                    ADDED_DELETE_FILES_PROP,
+                    REMOVED_DELETE_FILES_PROP,
+                    files(file -> !file.isData())),
+            new Count(
+                    TOTAL_POS_DELETES_PROP,
+                    ADDED_POS_DELETES_PROP,
+                    REMOVED_POS_DELETES_PROP,
+                    rows(Summaries::deletesByPosition)),
+            new Count(
+                    TOTAL_EQ_DELETES_PROP,
+                    ADDED_EQ_DELETES_PROP,
+                    REMOVED_EQ_DELETES_PROP,
+                    rows(FileEntry::deletesByEquality)),
+            new Count(
+                    null,
+                    ADD_POS_DELETE_FILES_PROP,
+                    REMOVED_POS_DELETE_FILES_PROP,
+                    files(file -> deletesByPosition(file) && !file.isVector())),
+            new Count(
+                    null, ADD_EQ_DELETE_FILES_PROP, REMOVED_EQ_DELETE_FILES_PROP, files(FileEntry::deletesByEquality)),
+            new Count(null, ADDED_DVS_PROP, REMOVED_DVS_PROP, files(FileEntry::isVector)));
 
     private Summaries() {}
 
-    /** A writer's snapshot, whose summary counts the true sizes of its files, and no delete file that stays as removed. */
+    /**
+     * A writer's snapshot, whose summary counts what its manifests do change. A writer may leave any count out, and readers
+     * answer queries from the totals that are made of them.
+     */
     public static SnapshotInfo corrected(Delta delta, Map<String, Long> sizes) {
         SnapshotInfo snapshot = delta.snapshot();
+        if (delta.added().stream().anyMatch(FileEntry::isAmbiguous)) {
+            return snapshot;
+        }
+        ToLongFunction<FileEntry> size = file -> file.isVector()
+                ? file.contentSizeInBytes()
+                : sizes.getOrDefault(file.path(), file.contentSizeInBytes());
         Map<String, String> summary = new LinkedHashMap<>(snapshot.summary());
-        for (FileEntry file : delta.added()) {
-            Long size = sizes.get(file.path());
-            if (size != null && !file.isVector()) {
-                lower(summary, ADDED_FILE_SIZE_PROP, file.contentSizeInBytes() - size);
-            }
-        }
-        for (FileEntry file : delta.needed().files()) {
-            boolean equality = file.deletesByEquality();
-            lower(summary, REMOVED_DELETE_FILES_PROP, 1);
-            lower(
+        for (Count count : COUNTS) {
+            put(summary, count.added, delta.added().stream().mapToLong(count.of).sum());
+            put(
                     summary,
-                    equality
-                            ? REMOVED_EQ_DELETE_FILES_PROP
-                            : file.isVector() ? REMOVED_DVS_PROP : REMOVED_POS_DELETE_FILES_PROP,
-                    1);
-            lower(summary, equality ? REMOVED_EQ_DELETES_PROP : REMOVED_POS_DELETES_PROP, file.recordCount());
-            lower(summary, REMOVED_FILE_SIZE_PROP, file.contentSizeInBytes());
+                    count.removed,
+                    delta.removed().stream().mapToLong(count.of).sum());
         }
+        put(
+                summary,
+                ADDED_FILE_SIZE_PROP,
+                delta.added().stream().mapToLong(size).sum());
         return new SnapshotInfo(
                 snapshot.id(),
                 snapshot.parentId(),
@@ -84,17 +112,30 @@ public final class Summaries {
                 snapshot.keyId());
     }
 
-    private static void lower(Map<String, String> summary, String name, long by) {
-        summary.computeIfPresent(name, (_, value) -> {
-            long left = requireNonNullElse(Longs.tryParse(value), 0L) - by;
-            return left > 0 ? Long.toString(left) : null;
-        });
+    /** As in Iceberg, a count of zero is left out. */
+    private static void put(Map<String, String> summary, String name, long count) {
+        summary.compute(name, (_, _) -> count > 0 ? Long.toString(count) : null);
+    }
+
+    private static ToLongFunction<FileEntry> files(Predicate<FileEntry> kind) {
+        return file -> kind.test(file) ? 1 : 0;
+    }
+
+    private static ToLongFunction<FileEntry> rows(Predicate<FileEntry> kind) {
+        return file -> kind.test(file) ? file.recordCount() : 0;
+    }
+
+    private static boolean deletesByPosition(FileEntry file) {
+        return !file.isData() && !file.deletesByEquality();
     }
 
     public static Map<String, String> under(
             @Nullable SnapshotInfo parent, SnapshotInfo snapshot, int created, int kept, int replaced) {
         Map<String, String> summary = new LinkedHashMap<>(snapshot.summary());
-        for (Total field : TOTALS) {
+        for (Count field : COUNTS) {
+            if (field.total == null) {
+                continue;
+            }
             Long before = parent == null ? Long.valueOf(0) : parent.count(field.total);
             long change = requireNonNullElse(snapshot.count(field.added), 0L)
                     - requireNonNullElse(snapshot.count(field.removed), 0L);
