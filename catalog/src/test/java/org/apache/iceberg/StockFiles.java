@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.apache.iceberg.encryption.PlaintextEncryptionManager;
 import org.apache.iceberg.io.FileIO;
 
@@ -40,22 +41,63 @@ public final class StockFiles {
         }
     }
 
-    public List<String> liveFiles(ManifestFile manifest) {
-        return entries(manifest).stream().map(entry -> entry.file().location()).toList();
+    /** The live files of a data or delete manifest, with their sequence numbers. */
+    public List<ContentFile<?>> liveFiles(ManifestFile manifest) {
+        return entries(ManifestFiles.open(manifest, io, SPECS)).stream()
+                .<ContentFile<?>>map(ManifestEntry::file)
+                .toList();
     }
 
     /** Writes a manifest that adds some files, and carries over those of other manifests, with some marked deleted. */
     public ManifestFile writeManifest(
             String location, long snapshotId, List<DataFile> added, List<ManifestFile> sources, Set<String> removed) {
-        ManifestWriter<DataFile> writer = ManifestFiles.write(2, SPEC, io.newOutputFile(location), snapshotId);
+        return writeManifest(location, snapshotId, added, null, sources, removed);
+    }
+
+    /** @param dataSequence that of the added files, or null if they inherit their snapshot's */
+    public ManifestFile writeManifest(
+            String location,
+            long snapshotId,
+            List<DataFile> added,
+            Long dataSequence,
+            List<ManifestFile> sources,
+            Set<String> removed) {
+        return write(
+                ManifestFiles.write(2, SPEC, io.newOutputFile(location), snapshotId),
+                source -> ManifestFiles.read(source, io, SPECS),
+                added,
+                dataSequence,
+                sources,
+                removed);
+    }
+
+    public ManifestFile writeDeleteManifest(
+            String location, long snapshotId, List<DeleteFile> added, List<ManifestFile> sources, Set<String> removed) {
+        return write(
+                ManifestFiles.writeDeleteManifest(2, SPEC, io.newOutputFile(location), snapshotId),
+                source -> ManifestFiles.readDeleteManifest(source, io, SPECS),
+                added,
+                null,
+                sources,
+                removed);
+    }
+
+    private <F extends ContentFile<F>> ManifestFile write(
+            ManifestWriter<F> writer,
+            Function<ManifestFile, ManifestReader<F>> open,
+            List<F> added,
+            Long dataSequence,
+            List<ManifestFile> sources,
+            Set<String> removed) {
         try (writer) {
-            added.forEach(writer::add);
-            for (ManifestEntry<DataFile> entry :
-                    sources.stream().map(this::entries).flatMap(List::stream).toList()) {
-                if (removed.contains(entry.file().location())) {
-                    writer.delete(entry);
-                } else {
-                    writer.existing(entry);
+            added.forEach(dataSequence == null ? writer::add : file -> writer.add(file, dataSequence));
+            for (ManifestFile source : sources) {
+                for (ManifestEntry<F> entry : entries(open.apply(source))) {
+                    if (removed.contains(entry.file().location())) {
+                        writer.delete(entry);
+                    } else {
+                        writer.existing(entry);
+                    }
                 }
             }
         } catch (IOException e) {
@@ -64,9 +106,9 @@ public final class StockFiles {
         return writer.toManifestFile();
     }
 
-    private List<ManifestEntry<DataFile>> entries(ManifestFile manifest) {
-        List<ManifestEntry<DataFile>> entries = new ArrayList<>();
-        try (ManifestReader<DataFile> reader = ManifestFiles.read(manifest, io, SPECS)) {
+    private static <F extends ContentFile<F>> List<ManifestEntry<F>> entries(ManifestReader<F> reader) {
+        List<ManifestEntry<F>> entries = new ArrayList<>();
+        try (reader) {
             reader.liveEntries().forEach(entry -> entries.add(entry.copy()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);

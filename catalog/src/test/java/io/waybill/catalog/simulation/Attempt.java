@@ -3,30 +3,34 @@ package io.waybill.catalog.simulation;
 import io.waybill.catalog.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** One request, which may be sent many times, and what is known about it so far. */
 final class Attempt {
     /** The field of a snapshot's summary that holds the number of the attempt that made it. */
-    static final String MARK = "simulation.attempt";
+    static final String NUMBER = "simulation.attempt";
 
     /** Something that a client wants done once, however many attempts that takes. */
     static final class Goal {
-        /** A writer's or stream's numbered run is wanted once on each branch, and again after a rollback past it. */
-        final boolean isRun;
+        /** Null unless it is a run, which is wanted once on each branch, and again after a rollback past it. */
+        final Run run;
 
         final List<Landing> landings = new ArrayList<>();
 
         Goal() {
-            this(false);
+            this(null);
         }
 
-        Goal(boolean isRun) {
-            this.isRun = isRun;
+        Goal(Run run) {
+            this.run = run;
         }
     }
 
-    /** @param version the first table that it wrote to, as it left it */
-    record Landing(Attempt attempt, long atMillis, Long snapshotId, Version version) {}
+    /**
+     * @param snapshotIds those that it added to its first table
+     * @param version that table as it left it, or null if the table has no name then
+     */
+    record Landing(int index, long atMillis, List<Long> snapshotIds, Version version) {}
 
     /** What a final reply says. Repeats must agree on all of it. */
     record Answer(int status, String errorType, String snapshotId) {}
@@ -37,40 +41,57 @@ final class Attempt {
     final List<Intent> intents;
     final long madeAtMillis;
 
-    /** Its own, or for a run the one that its branch had when the log called it done. */
-    Landing landing;
+    /** The log's last index when it was made. */
+    final int madeAt;
 
+    Landing landing;
     Answer answer;
     long answeredAtMillis;
+    int answeredAt;
 
-    Attempt(int number, Goal goal, Request request, List<Intent> intents, long madeAtMillis) {
+    /** Whether a restore has gone back to a backup that need not have its outcome. */
+    boolean mayBeLost;
+
+    Attempt(int number, Goal goal, Request request, List<Intent> intents, long madeAtMillis, int madeAt) {
         this.number = number;
         this.goal = goal;
         this.request = request;
         this.intents = intents;
         this.madeAtMillis = madeAtMillis;
+        this.madeAt = madeAt;
     }
 
     String key() {
         return request.caller().key();
     }
 
-    boolean hasLanded() {
-        return landing != null && landing.attempt.number == number;
+    List<Intent.Write> writes() {
+        return intents.stream()
+                .filter(Intent.Write.class::isInstance)
+                .map(Intent.Write.class::cast)
+                .toList();
     }
 
-    /** The landing that a success must show, or null if it may not get one. */
-    Landing promised() {
-        return goal.isRun || goal.landings.isEmpty() ? landing : goal.landings.getFirst();
+    /** Forgets what became of it after a backup's position. */
+    void restoreTo(int index) {
+        mayBeLost |= answer == null || answeredAt > index;
+        landing = landing != null && landing.index <= index ? landing : null;
+        goal.landings.removeIf(it -> it.index > index);
     }
 
     /** Whether Iceberg's client deletes the files that it wrote when it gets this status. */
     static boolean causesCleanUp(int status) {
-        return status == 400 || status == 404 || status == 409;
+        return Set.of(400, 401, 403, 404, 409).contains(status);
     }
 
     @Override
     public String toString() {
-        return "#%d %s %s%s".formatted(number, request.operation(), request.name(), key() == null ? " (no key)" : "");
+        return "#%d %s %s%s%s"
+                .formatted(
+                        number,
+                        request.operation(),
+                        request.name(),
+                        key() == null ? " (no key)" : "",
+                        goal.run == null ? "" : " (" + goal.run + ")");
     }
 }

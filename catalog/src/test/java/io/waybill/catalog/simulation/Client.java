@@ -1,70 +1,87 @@
 package io.waybill.catalog.simulation;
 
-import static org.apache.iceberg.DataOperations.APPEND;
-import static org.apache.iceberg.DataOperations.DELETE;
-import static org.apache.iceberg.DataOperations.OVERWRITE;
-import static org.apache.iceberg.DataOperations.REPLACE;
+import static io.waybill.catalog.simulation.World.Theme.DELETES;
+import static io.waybill.catalog.simulation.World.Theme.NAMES;
+import static io.waybill.catalog.simulation.World.Theme.REFS;
+import static io.waybill.catalog.simulation.World.Theme.REGISTERS;
+import static io.waybill.catalog.simulation.World.Theme.RUNS;
 
 import io.waybill.catalog.Operation;
-import io.waybill.catalog.Request;
-import io.waybill.tables.cleanup.Retention;
-import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.catalog.simulation.Intent.Assertion;
+import io.waybill.catalog.simulation.StockEngine.Part;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.TableProperties;
+import java.util.stream.Stream;
 
 /** One worker, which does a random mix of everything to a few shared tables. */
 final class Client {
-    static final String SPARE = "spare";
-
-    private static final List<String> BRANCHES = List.of("main", "side");
-
     private final World world;
     private final Scheduler scheduler;
+    private final Planner planner;
     private final Session session;
+    private final StockEngine stock;
     private final AppendEngine appender;
+    private final Jobs jobs;
+    private final Tables tables;
     private final List<Consumer<String>> actions = new ArrayList<>();
 
-    Client(World world, Session session, String name) {
+    /** What can make a catalog lose track of a run before its rerun. */
+    private final List<Consumer<String>> disturbances;
+
+    Client(World world, Session session) {
         this.world = world;
         this.scheduler = world.scheduler;
+        this.planner = world.planner;
         this.session = session;
-        StockEngine stock = new StockEngine(world, session);
-        appender = new AppendEngine(world, session, name);
-        offer(10, table -> stock.write(List.of(table), APPEND));
-        offer(4, table -> stock.write(List.of(table), REPLACE));
-        offer(3, table -> stock.write(List.of(table), scheduler.pick(List.of(OVERWRITE, DELETE))));
-        offer(4, table -> stock.write(List.of(table, otherThan(table)), scheduler.pick(List.of(APPEND, REPLACE))));
-        offer(10, loaded(appender::append));
+        stock = new StockEngine(world, session);
+        appender = new AppendEngine(world, session);
+        jobs = new Jobs(world, session, stock, appender);
+        tables = new Tables(world, session);
+        disturbances = List.of(
+                loaded(tables::moveBranch),
+                loaded(tables::moveBranch),
+                loaded(tables::expire),
+                loaded(tables::expire),
+                writing(planner::pick),
+                writing(planner::append),
+                writing(planner::compact),
+                loaded(base -> jobs.make(jobs.plan(base), base, planner.pickBranch(base))),
+                tables::unregisterAndRegister);
+        offer(10, writing(planner::append));
+        offer(4, writing(planner::compact));
+        offer(3, writing(scheduler.chance(0.5) ? planner::overwrite : planner::deleteFile));
+        offer(4, this::writeToBoth);
+        offer(10, loaded(base -> appender.append(base, planner.append(base, planner.pickBranch(base)))));
         offer(
                 3,
                 loaded(first ->
                         loaded(second -> appender.appendToBoth(first, second)).accept(otherThan(first.name()))));
-        offer(2, loaded(appender::appendOneFileTwice));
-        offer(2, loaded(base -> appender.appendOneBatchTwice(base, () -> {})));
-        offer(
-                2,
-                loaded(base -> appender.appendOneBatchTwice(
-                        base, () -> loaded(this::moveBranch).accept(base.name()))));
-        offer(3, loaded(appender::rerun));
-        offer(2, loaded(this::moveBranch));
-        offer(2, loaded(this::flipSpare));
-        offer(
-                1,
-                loaded(base -> change(
-                        Operation.COMMIT_TABLE, base.name(), Commits.addingColumn(base), new Intent.AddColumn(base))));
-        offer(1, this::renameOrDrop);
-        offer(3, table -> session.load(table, Operation.LOAD_TABLE));
+        offer(2, loaded(jobs::appendOneFileTwice));
+        offer(1, loaded(tables::addColumn));
+        offer(3, name -> session.load(name, Operation.LOAD_TABLE));
         offer(8, _ -> retryLate());
-    }
-
-    static String pickBranch(Version table, Scheduler scheduler) {
-        return table.headId("side") == null ? "main" : scheduler.pick(BRANCHES);
+        offer(3 * world.weight(DELETES), writing(planner::upsert));
+        offer(2 * world.weight(DELETES), writing(planner::deleteRow));
+        offer(2 * world.weight(DELETES), writing(planner::compact));
+        offer(4 * world.weight(RUNS), loaded(base -> jobs.runTwice(base, () -> disturb(base.name()))));
+        offer(4 * world.weight(RUNS), loaded(jobs::rerun));
+        offer(2 * world.weight(RUNS), writing(planner::pick));
+        offer(2 * world.weight(REFS), loaded(tables::moveBranch));
+        offer(2 * world.weight(REFS), loaded(tables::flipSpare));
+        offer(world.weight(REFS), loaded(tables::removeBranch));
+        offer(world.weight(REFS), loaded(tables::expire));
+        offer(world.weight(REFS), writing((base, _) -> planner.append(base, null)));
+        offer(world.weight(NAMES), this::renameOrDrop);
+        offer(
+                world.weight(NAMES),
+                loaded(owner -> writing((base, branch) -> planner.adopt(base, branch, owner))
+                        .accept(otherThan(owner.name()))));
+        offer(world.weight(REGISTERS), scheduler.chance(0.5) ? tables::unregister : tables::unregisterAndRegister);
+        offer(world.weight(REGISTERS), loaded(Operation.LOAD_TABLE, world.registrable::add));
+        offer(2 * world.weight(REGISTERS), _ -> tables.registerAny(scheduler.pick(World.NAMES)));
     }
 
     void act() {
@@ -75,18 +92,12 @@ final class Client {
     }
 
     void create(String name) {
-        Map<String, String> properties = new TreeMap<>();
-        properties.put(RebaseConsent.ENABLED, "" + scheduler.chance(0.5));
-        properties.put(RebaseConsent.NO_MERGES, "true");
-        properties.put(Retention.ENABLED, "" + scheduler.chance(0.6));
-        properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, scheduler.pick(List.of("50", "3600000")));
-        properties.put(TableProperties.MANIFEST_MIN_MERGE_COUNT, scheduler.pick(List.of("2", "4", "100")));
-        change(Operation.CREATE_TABLE, name, Commits.create(name, properties), new Intent.Create(name));
+        tables.create(name);
     }
 
     /** Sends an old request again, or asks what became of its key. */
     void retryLate() {
-        Attempt attempt = session.anyAttempt();
+        Attempt attempt = scheduler.pick(world.attempts);
         if (attempt.key() != null && scheduler.chance(0.3)) {
             session.lookUp(attempt);
         } else {
@@ -94,13 +105,36 @@ final class Client {
         }
     }
 
+    /** With no fault and no rival, whatever a table has been through, sound work on it lands at its first try. */
+    void doSoundWork(String name) {
+        if (session.load(name, Operation.LOAD_CHANGES) == null) {
+            return;
+        }
+        int first = world.attempts.size();
+        List<Consumer<String>> work = List.of(
+                writing(planner::append),
+                writing(planner::upsert),
+                writing(planner::deleteRow),
+                writing(planner::compact),
+                tables::unregisterAndRegister,
+                loaded(base -> appender.append(base, planner.append(base, planner.pickBranch(base)))));
+        scheduler.pick(work).accept(name);
+        loaded(base -> jobs.make(jobs.plan(base), base, planner.pickBranch(base)))
+                .accept(name);
+        for (Attempt attempt : world.attempts.subList(first, world.attempts.size())) {
+            Promise.PROGRESS.check(attempt.landing != null, "%s is sound, and got %s", attempt, attempt.answer);
+            world.coverage.add("sound work landed");
+        }
+    }
+
     /** An append finds its table dropped. A delayed copy of it arrives once the table is back, and the file still there. */
     void repeatARefusedAppend() {
         String name = World.NAMES.getFirst();
-        Attempt append = appender.plain(session.load(name, Operation.LOAD_CHANGES));
-        change(Operation.DROP_TABLE, name, "", new Intent.Drop(name));
+        Version base = session.load(name, Operation.LOAD_CHANGES);
+        Attempt append = appender.attempt(new Attempt.Goal(), base, planner.append(base, "main"), Assertion.NOTHING);
+        tables.drop(name, false);
         session.resolve(append);
-        change(Operation.UNDROP_TABLE, name, "", new Intent.Undrop(name));
+        tables.undrop(name);
         session.resolve(append);
     }
 
@@ -111,68 +145,59 @@ final class Client {
         }
     }
 
+    private void disturb(String name) {
+        for (int left = scheduler.random.nextInt(5); left > 0; left--) {
+            scheduler.pick(disturbances).accept(name);
+        }
+    }
+
+    /** A stock commit of one snapshot, to a branch that the table has. */
+    private Consumer<String> writing(BiFunction<Version, String, Plan> plan) {
+        return loaded(Operation.LOAD_TABLE, base -> stock.write(base, plan.apply(base, stockBranch(base))));
+    }
+
+    private void writeToBoth(String name) {
+        BiFunction<Version, String, Plan> plan = scheduler.chance(0.5) ? planner::append : planner::compact;
+        List<Version> bases = Stream.of(name, otherThan(name))
+                .map(it -> session.load(it, Operation.LOAD_TABLE))
+                .toList();
+        if (!bases.contains(null)) {
+            stock.write(
+                    new Attempt.Goal(),
+                    bases.stream()
+                            .map(base -> new Part(base, plan.apply(base, stockBranch(base))))
+                            .toList());
+        }
+    }
+
+    private String stockBranch(Version base) {
+        return base.hasBranch(Planner.SPARE) && scheduler.chance(0.3) ? Planner.SPARE : planner.pickBranch(base);
+    }
+
     private Consumer<String> loaded(Consumer<Version> action) {
+        return loaded(Operation.LOAD_CHANGES, action);
+    }
+
+    /** A client that finds no table brings one back or makes one instead. */
+    private Consumer<String> loaded(Operation load, Consumer<Version> action) {
         return name -> {
-            Version table = session.load(name, Operation.LOAD_CHANGES);
+            Version table = session.load(name, load);
             if (table != null) {
                 action.accept(table);
             } else if (scheduler.chance(0.3)) {
-                change(Operation.UNDROP_TABLE, name, "", new Intent.Undrop(name));
+                tables.undrop(name);
             } else if (!name.equals(World.NAMES.getLast())) {
-                create(name);
+                tables.create(name);
             }
         };
     }
 
-    private void moveBranch(Version base) {
-        if (base.headId("main") != null) {
-            String branch = scheduler.pick(BRANCHES);
-            long target = scheduler.pick(base.metadata().snapshots()).snapshotId();
-            SnapshotRef ref = SnapshotRef.branchBuilder(target)
-                    .minSnapshotsToKeep(scheduler.chance(0.5) ? 2 : null)
-                    .build();
-            setRef(base, branch, ref);
-        }
-    }
-
-    /** A stock writer may be about to append to the spare branch when it becomes a tag. */
-    private void flipSpare(Version base) {
-        Long target = base.headId(base.headId(SPARE) != null ? SPARE : "main");
-        if (target != null) {
-            setRef(
-                    base,
-                    SPARE,
-                    (base.hasBranch(SPARE) ? SnapshotRef.tagBuilder(target) : SnapshotRef.branchBuilder(target))
-                            .build());
-        }
-    }
-
-    private void setRef(Version base, String name, SnapshotRef ref) {
-        change(
-                Operation.COMMIT_TABLE,
-                base.name(),
-                Commits.settingRef(base, name, ref),
-                new Intent.SetRef(base, name, ref));
-    }
-
     private void renameOrDrop(String name) {
-        String other = otherThan(name);
-        if (scheduler.chance(0.4)) {
-            Request drop = Requests.of(Operation.DROP_TABLE, name, "", session.caller(true, null));
-            session.resolve(session.attempt(
-                    new Attempt.Goal(),
-                    scheduler.chance(0.5) ? drop : Requests.purging(drop),
-                    List.of(new Intent.Drop(name))));
+        if (scheduler.chance(0.5)) {
+            tables.drop(name, scheduler.chance(0.7));
         } else {
-            change(Operation.RENAME_TABLE, "", Commits.rename(name, other), new Intent.Rename(name, other));
+            tables.rename(name, otherThan(name));
         }
-    }
-
-    private void change(Operation operation, String name, Object body, Intent intent) {
-        session.resolve(session.attempt(
-                new Attempt.Goal(),
-                Requests.of(operation, name, body.toString(), session.caller(true, null)),
-                List.of(intent)));
     }
 
     private String otherThan(String name) {

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -29,7 +30,7 @@ final class Cluster {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Reply NO_REPLY = Reply.error(Problem.UNAVAILABLE, "No reply came");
 
-    private record Node(Scheduler.Machine machine, SimulatedLedger ledger, Catalog catalog) {}
+    private record Node(Scheduler.Machine machine, SimulatedLedger ledger, Ledger decorated, Catalog catalog) {}
 
     private final World world;
     private final Scheduler scheduler;
@@ -100,6 +101,17 @@ final class Cluster {
                 () -> node.catalog.sweep(table -> all || ownerOf(table).equals(id)));
     }
 
+    /** Runs an operator's command. It gets the node's ledger as the catalog has it, and the simulated one beneath. */
+    void atAnyNode(BiConsumer<Ledger, SimulatedLedger> command) {
+        Node node = nodes.get(scheduler.pick(IDS));
+        node.machine.execute(() -> command.accept(node.decorated, node.ledger));
+    }
+
+    void restart() {
+        nodes.values().forEach(node -> node.machine.kill());
+        IDS.forEach(this::start);
+    }
+
     private void start(String id) {
         Scheduler.Machine machine = scheduler.new Machine();
         SimulatedLedger ledger = new SimulatedLedger(world, machine);
@@ -109,13 +121,14 @@ final class Cluster {
                 throw new UncheckedIOException(new IOException("The blob store failed"));
             }
         };
+        Ledger decorated = decorator.apply(ledger);
         Catalog catalog = new Catalog(
-                decorator.apply(ledger),
+                decorated,
                 world.lake.access(journey),
                 settings,
                 machine,
                 request -> send(request, _ -> {}).join());
-        nodes.put(id, new Node(machine, ledger, catalog));
+        nodes.put(id, new Node(machine, ledger, decorated, catalog));
     }
 
     private String route(Request request) {

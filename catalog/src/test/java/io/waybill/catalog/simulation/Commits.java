@@ -4,8 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.iceberg.ContentFileParser;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -28,11 +28,26 @@ final class Commits {
         return Json.object().<ObjectNode>set("source", identifier(from)).set("destination", identifier(to));
     }
 
-    static ObjectNode settingRef(Version base, String name, SnapshotRef ref) {
+    /** A commit, with no update yet, that asserts where a ref is. */
+    static ObjectNode asserting(Version base, String ref) {
         ObjectNode body = commitTo(base);
-        require(body, "assert-ref-snapshot-id").put("ref", name).put("snapshot-id", base.headId(name));
-        update(body, "set-snapshot-ref").put("ref-name", name).setAll((ObjectNode)
-                Json.parse(SnapshotRefParser.toJson(ref)));
+        require(body, "assert-ref-snapshot-id").put("ref", ref).put("snapshot-id", base.headId(ref));
+        return body;
+    }
+
+    /** A null ref is removed. */
+    static void setRef(ObjectNode body, String name, SnapshotRef ref) {
+        if (ref == null) {
+            update(body, "remove-snapshot-ref").put("ref-name", name);
+        } else {
+            update(body, "set-snapshot-ref").put("ref-name", name).setAll((ObjectNode)
+                    Json.parse(SnapshotRefParser.toJson(ref)));
+        }
+    }
+
+    static ObjectNode expiring(Version base, Set<Long> snapshotIds) {
+        ObjectNode body = commitTo(base);
+        snapshotIds.forEach(update(body, "remove-snapshots").putArray("snapshot-ids")::add);
         return body;
     }
 
@@ -48,17 +63,24 @@ final class Commits {
         return body;
     }
 
-    static ObjectNode append(Version base, String branch, DataFile file, int attempt) {
+    static ObjectNode append(Version base, Plan plan, int attempt) {
         ObjectNode body = Json.object()
-                .put("branch", branch)
+                .put("branch", plan.branch)
                 .put("schema-id", base.metadata().currentSchemaId());
         require(body, "assert-table-uuid").put("uuid", base.uuid());
-        body.putArray("data-files").add(Json.parse(ContentFileParser.toJson(file, PartitionSpec.unpartitioned())));
-        body.putObject("summary").put(Attempt.MARK, "" + attempt);
+        body.putArray("data-files")
+                .add(Json.parse(ContentFileParser.toJson(plan.added.getFirst(), PartitionSpec.unpartitioned())));
+        ObjectNode summary = body.putObject("summary").put(Attempt.NUMBER, "" + attempt);
+        Run run = plan.step == null ? null : plan.step.run();
+        if (run != null && run.kind == Run.Kind.WRITER) {
+            body.putObject("writer").put("name", run.name).put("sequence", run.number);
+        } else {
+            plan.summary.forEach(summary::put);
+        }
         return body;
     }
 
-    private static ObjectNode commitTo(Version base) {
+    static ObjectNode commitTo(Version base) {
         ObjectNode body = Json.object().set("identifier", identifier(base.name()));
         require(body, "assert-table-uuid").put("uuid", base.uuid());
         return body;
@@ -68,7 +90,7 @@ final class Commits {
         return body.withArray("requirements").addObject().put("type", type);
     }
 
-    private static ObjectNode update(ObjectNode body, String action) {
+    static ObjectNode update(ObjectNode body, String action) {
         return body.withArray("updates").addObject().put("action", action);
     }
 

@@ -1,48 +1,68 @@
 package io.waybill.catalog.simulation;
 
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StockFiles;
 import org.apache.iceberg.io.FileIO;
 
-/** The blob store's content, as Iceberg's own library reads it. A data file is a list of row numbers. */
+/**
+ * The blob store's content, as Iceberg's own library reads it. It keeps deleted files too, so that the checks can say
+ * what a table needed after part of that has gone.
+ */
 final class Lake {
-    private final Map<String, byte[]> blobs = new HashMap<>();
-    private final Map<String, List<Integer>> rows = new HashMap<>();
-    private final Map<String, List<ManifestFile>> lists = new HashMap<>();
-    private final Map<String, List<String>> manifests = new HashMap<>();
-    private final Map<String, List<Object>> entries = new HashMap<>();
-    private final Set<String> neverStored = new HashSet<>();
-    private Consumer<String> beforeDelete = _ -> {};
+    private final Map<String, byte[]> written = new HashMap<>();
     private final Map<String, Long> deletedAtMillis = new HashMap<>();
+    private final Map<String, List<ManifestFile>> lists = new HashMap<>();
+    private final Map<String, List<ContentFile<?>>> manifests = new HashMap<>();
+    private final Map<String, List<Object>> entries = new HashMap<>();
     private final LongSupplier clock;
+    private Consumer<String> beforeDelete = _ -> {};
     private int serial;
 
-    /** Access with no delay and no failure. */
-    final FileIO io = access(() -> {});
+    /** Access with no delay and no failure, in which deleted files can still be read. */
+    private final FileIO archive =
+            new SimulatedStorage(new SimulatedStorage.Store(written::get, this::put, this::delete), () -> {});
 
-    final StockFiles files = new StockFiles(io);
+    final StockFiles files = new StockFiles(archive);
+    private final Reachability reachability = new Reachability(archive);
 
     Lake(LongSupplier clock) {
         this.clock = clock;
     }
 
     FileIO access(Runnable journey) {
-        return new SimulatedStorage(blobs, journey, location -> {
-            beforeDelete.accept(location);
-            deletedAtMillis.putIfAbsent(location, clock.getAsLong());
-        });
+        return new SimulatedStorage(
+                new SimulatedStorage.Store(
+                        location -> exists(location) ? written.get(location) : null, this::put, this::delete),
+                journey);
+    }
+
+    boolean exists(String location) {
+        return written.containsKey(location) && !deletedAtMillis.containsKey(location);
+    }
+
+    void put(String location, byte[] bytes) {
+        written.put(location, bytes);
+        deletedAtMillis.remove(location);
+    }
+
+    void delete(String location) {
+        beforeDelete.accept(location);
+        lose(location);
+    }
+
+    /** A deletion that the catalog cannot prevent, and is not blamed for. */
+    void lose(String location) {
+        deletedAtMillis.putIfAbsent(location, clock.getAsLong());
     }
 
     boolean wasDeletedBefore(String location, long millis) {
@@ -53,53 +73,19 @@ final class Lake {
         beforeDelete = check;
     }
 
-    String newLocation(String suffix) {
-        return World.WAREHOUSE + "/clients/" + ++serial + suffix;
-    }
-
-    DataFile writeNewRow() {
-        return write(List.of(serial));
-    }
-
-    /** A file whose upload failed without its writer noticing. */
-    DataFile loseNewRow() {
-        DataFile file = writeNewRow();
-        blobs.remove(file.location());
-        neverStored.add(file.location());
-        return file;
-    }
-
-    boolean wasNeverStored(String location) {
-        return neverStored.contains(location);
-    }
-
-    DataFile write(List<Integer> content) {
-        String location = newLocation(".parquet");
-        blobs.put(location, new byte[1]);
-        rows.put(location, content);
-        return DataFiles.builder(PartitionSpec.unpartitioned())
-                .withPath(location)
-                .withRecordCount(content.size())
-                .withFileSizeInBytes(1)
-                .build();
-    }
-
-    List<Integer> rowsIn(List<String> dataFiles) {
-        return dataFiles.stream().flatMap(file -> rows.get(file).stream()).toList();
+    /** A name for a file that a client writes in one of a table's folders. */
+    String newLocation(Version table, String folder, String suffix) {
+        return "%s/%s/client-%d%s".formatted(table.metadata().location(), folder, ++serial, suffix);
     }
 
     byte[] read(String location) {
-        requirePresent(location);
-        return blobs.get(location);
-    }
-
-    List<ManifestFile> manifestsOf(Snapshot snapshot) {
-        return snapshot == null ? List.of() : readList(snapshot.manifestListLocation());
+        Promise.NO_MISSING_FILE.check(exists(location), "%s does not exist", location);
+        return written.get(location);
     }
 
     /** Clients cache list entries by path, so every list must say the same of a manifest. */
     List<ManifestFile> readList(String location) {
-        return lists.computeIfAbsent(requirePresent(location), _ -> {
+        return lists.computeIfAbsent(location, _ -> {
             List<ManifestFile> list = files.readList(location);
             for (ManifestFile it : list) {
                 List<Object> entry = List.of(
@@ -118,26 +104,44 @@ final class Lake {
         });
     }
 
-    List<String> dataFilesOf(ManifestFile manifest) {
-        return manifests.computeIfAbsent(requirePresent(manifest.path()), _ -> files.liveFiles(manifest));
+    List<ContentFile<?>> liveFiles(ManifestFile manifest) {
+        return manifests.computeIfAbsent(manifest.path(), _ -> files.liveFiles(manifest));
     }
 
-    List<String> dataFilesOf(Snapshot snapshot) {
-        return manifestsOf(snapshot).stream()
-                .flatMap(manifest -> dataFilesOf(manifest).stream())
+    /** The data and delete files of a snapshot, which is null for a branch that does not exist. */
+    List<ContentFile<?>> liveFiles(Snapshot snapshot) {
+        return Stream.ofNullable(snapshot)
+                .flatMap(it -> readList(it.manifestListLocation()).stream())
+                .flatMap(manifest -> liveFiles(manifest).stream())
                 .toList();
     }
 
-    /** Every file that a reader of the snapshot opens. All must be there. */
-    List<String> allFilesOf(Snapshot snapshot) {
-        List<String> all = new ArrayList<>(List.of(snapshot.manifestListLocation()));
-        manifestsOf(snapshot).forEach(manifest -> all.add(manifest.path()));
-        dataFilesOf(snapshot).forEach(file -> all.add(requirePresent(file)));
-        return all;
+    List<String> livePaths(Snapshot snapshot) {
+        return liveFiles(snapshot).stream().map(ContentFile::location).toList();
     }
 
-    private String requirePresent(String location) {
-        Promise.NO_MISSING_FILE.check(blobs.containsKey(location), "%s does not exist", location);
-        return location;
+    Set<String> reachedBy(Version table) {
+        return reachability.of(table.metadata());
+    }
+
+    Set<String> reachedBy(Version table, Snapshot snapshot) {
+        return reachability.of(table.metadata(), snapshot);
+    }
+
+    /** A file that a reader of one of these snapshots would open, and that is not there. */
+    Optional<String> missingFrom(Version table, List<Snapshot> snapshots) {
+        return snapshots.stream()
+                .flatMap(snapshot -> reachedBy(table, snapshot).stream())
+                .filter(location -> !exists(location))
+                .min(String::compareTo);
+    }
+
+    /** Counts its metadata files too. */
+    boolean hasLostAFileOf(Version table) {
+        return !reachedBy(table).stream().allMatch(this::exists);
+    }
+
+    Optional<String> missingFrom(Version table) {
+        return missingFrom(table, table.metadata().snapshots());
     }
 }

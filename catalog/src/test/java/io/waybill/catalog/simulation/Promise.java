@@ -11,8 +11,10 @@ enum Promise {
     SAME_OUTCOME,
     /** A request that got a status at which clients delete their files has not landed, and never does. */
     REFUSAL_IS_FINAL,
-    /** A change lands whole, on the latest snapshot, with its requirements true, and changes just its own rows. */
+    /** A change lands whole, on the latest snapshot, with its requirements true, and changes just its own files. */
     LINEAR_HISTORY,
+    /** A snapshot's rows, with its delete files applied, are its parent's and what its job meant to change. */
+    RIGHT_ROWS,
     FRESH_READS,
     NO_MISSING_FILE,
     /** Nothing fails unexpectedly, and once the faults end every request is answered. */

@@ -11,14 +11,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.simulation.Attempt.Answer;
+import io.waybill.catalog.simulation.Truth.State;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.Optional;
 
 /** Checks each reply against the truth as it leaves its node, whether or not a client ever gets it. */
 final class ReplyChecker {
@@ -26,10 +24,12 @@ final class ReplyChecker {
 
     private final World world;
     private final Truth truth;
+    private final RefusalChecker refusals;
 
     ReplyChecker(World world, Truth truth) {
         this.world = world;
         this.truth = truth;
+        this.refusals = new RefusalChecker(world, truth);
     }
 
     /** @param sentAt the log's last index when the load was sent */
@@ -37,56 +37,63 @@ final class ReplyChecker {
         if (!isFinal(reply)) {
             return;
         }
-        List<Map<String, Version>> states = truth.since(sentAt);
+        List<State> states = truth.since(sentAt);
         if (reply.status() == 404) {
-            FRESH_READS.check(states.stream().anyMatch(state -> !state.containsKey(name)), "%s exists", name);
+            FRESH_READS.check(states.stream().anyMatch(state -> !state.tables().containsKey(name)), "%s exists", name);
             return;
         }
-        FRESH_READS.check(reply.status() == 200, "a load of %s got %s", name, Json.of(reply));
+        if (reply.status() == 422
+                && states.stream()
+                        .anyMatch(state -> truth.isDamaged(state.tables().get(name)))) {
+            return;
+        }
         JsonNode body = Json.of(reply);
-        JsonNode shown = body.get("metadata");
-        boolean named = states.stream()
-                .map(state -> state.get(name))
-                .anyMatch(
-                        table -> table != null && table.json().get("table-uuid").equals(shown.get("table-uuid")));
-        boolean current = states.stream()
-                .flatMap(state -> state.values().stream())
-                .anyMatch(table -> table.json().equals(shown));
-        // A load may write a metadata file for a table that was dropped meanwhile, a version that no name shows.
-        boolean filedAfterDrop = named && !current && wasDroppedAs(Version.of(name, body), states);
-        FRESH_READS.check(named && (current || filedAfterDrop), "%s was at no time since %s: %s", name, sentAt, shown);
+        FRESH_READS.check(reply.status() == 200, "a load of %s got %s", name, body);
+        Version shown = Version.of(name, body);
+        List<Long> named = states.stream()
+                .filter(state -> state.tables().containsKey(name))
+                .map(state -> state.tables().get(name).id())
+                .toList();
+        FRESH_READS.check(
+                states.stream()
+                        .anyMatch(state -> state.all()
+                                .anyMatch(table -> named.contains(table.id())
+                                        && table.json().equals(shown.json()))),
+                "%s was at no time since %s: %s",
+                name,
+                sentAt,
+                shown.json());
         checkMetadataFile(body);
+        Optional<String> missing = world.lake.missingFrom(shown);
+        NO_MISSING_FILE.check(missing.isEmpty(), "a load of %s names %s, which is missing", name, missing);
         world.coverage.add("load");
     }
 
     void answered(Attempt attempt, int sentAt, long sentAtMillis, Reply reply) {
         if (!isFinal(reply)) {
+            String why = Json.of(reply).at("/error/message").asText();
+            world.scheduler.trace(attempt + " must be sent again: " + why);
+            world.metADeletion = why.contains("delet");
             return;
         }
         JsonNode body = Json.of(reply);
         Answer answer = new Answer(
                 reply.status(), body.at("/error/type").asText(), reply.headers().get(Headers.SNAPSHOT_ID));
-        world.scheduler.trace(
-                attempt + " gets " + answer + " " + body.at("/error/message").asText());
+        String message = body.at("/error/message").asText();
+        world.scheduler.trace(attempt + " gets " + answer + " " + message);
         world.coverage.add("reply " + answer.status() + " " + answer.errorType());
         if (answer.status() < 300) {
             checkSuccess(attempt, answer, body, sentAt, sentAtMillis);
-        }
-        REFUSAL_IS_FINAL.check(
-                !(attempt.hasLanded() && Attempt.causesCleanUp(answer.status())),
-                "%s had landed, and got %s",
-                attempt,
-                body);
-        if (answer.status() == 400) {
-            PROGRESS.check(blamesALostUpload(attempt, body), "%s is well formed, and got %s", attempt, body);
-            world.coverage.add("missing file in " + attempt.request.operation());
+        } else {
+            refusals.check(attempt, answer, message);
         }
         boolean young = world.scheduler.millis() - attempt.madeAtMillis < DAY_MILLIS;
         boolean expired = answer.errorType().equals(Problem.KEY_EXPIRED.type());
-        SAME_OUTCOME.check(!(young && expired), "%s expired early", attempt);
+        SAME_OUTCOME.check(!(young && expired) || attempt.mayBeLost, "%s expired early", attempt);
         if (attempt.answer == null) {
             attempt.answer = answer;
             attempt.answeredAtMillis = world.scheduler.millis();
+            attempt.answeredAt = world.log.lastIndex();
         } else if (young || attempt.key() != null) {
             world.coverage.add(young ? "retry within a day" : "retry after a day");
             SAME_OUTCOME.check(
@@ -107,51 +114,76 @@ final class ReplyChecker {
         REFUSAL_IS_FINAL.check(
                 !(wasRefused && outcome.equals("unseen")), "%s was refused, and its key can still land", attempt);
         boolean right = switch (outcome) {
-            case "committed" -> attempt.promised() != null;
-            case "refused" -> !attempt.hasLanded();
-            case "unseen" -> !hadLanded && !wasAnswered;
-            case "expired" -> world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
+            case "committed" ->
+                landingOf(attempt) != null || !truth.snapshotsOfItsRun(attempt).isEmpty();
+            case "refused" -> attempt.landing == null;
+            case "unseen" -> !hadLanded && !wasAnswered && !attempt.mayBeLost;
+            case "expired" -> attempt.mayBeLost || world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
             default -> false;
         };
         SAME_OUTCOME.check(right, "the key of %s was said to be %s", attempt, outcome);
     }
 
-    /** The one good reason for a 400: it names a file that this very request adds, and that was never there. */
-    private boolean blamesALostUpload(Attempt attempt, JsonNode body) {
-        String message = body.at("/error/message").asText();
-        return attempt.intents.stream()
-                .flatMap(intent -> intent instanceof Intent.Write write ? write.added().stream() : Stream.empty())
-                .anyMatch(file -> world.lake.wasNeverStored(file) && message.contains(file + " does not exist"));
-    }
-
     private void checkSuccess(Attempt attempt, Answer answer, JsonNode body, int sentAt, long sentAtMillis) {
-        Attempt.Landing landing = attempt.promised();
-        SAVED.check(landing != null, "%s was acknowledged, but has not landed", attempt);
+        Attempt.Landing own = landingOf(attempt);
+        // Once its derived key has lapsed, a request that landed is a rerun like any other.
+        boolean lapsed = attempt.key() == null && world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
+        boolean isRerun = lapsed
+                && !truth.snapshotsOfItsRun(attempt).isEmpty()
+                && (own == null
+                        || own.snapshotIds().stream()
+                                .noneMatch(id -> id.toString().equals(answer.snapshotId())));
+        Attempt.Landing landing = isRerun ? null : own;
+        List<Long> ids = landing != null ? landing.snapshotIds() : truth.snapshotsOfItsRun(attempt);
+        SAVED.check(landing != null || !ids.isEmpty(), "%s was called done, but its branch lacks it", attempt);
         SAME_OUTCOME.check(
-                Objects.equals(answer.snapshotId(), Objects.toString(landing.snapshotId(), null)),
+                attempt.writes().isEmpty()
+                        || ids.stream().map(String::valueOf).anyMatch(id -> id.equals(answer.snapshotId())),
                 "%s landed as snapshot %s, and got %s",
                 attempt,
-                landing.snapshotId(),
+                ids,
                 answer);
-        if (attempt.request.operation() == Operation.COMMIT_TABLE) {
-            Version original = landing.version();
-            if (original.json().equals(body.get("metadata"))) {
-                NO_MISSING_FILE.check(
-                        !lostAListBefore(original, sentAtMillis), "%s got a version whose lists are gone", attempt);
-            } else {
-                world.coverage.add("replay of a later version");
-                SAME_OUTCOME.check(lostAListBefore(original, Long.MAX_VALUE), "%s got another version", attempt);
-                FRESH_READS.check(
-                        wasCurrent(Version.of(original.name(), body), original.uuid(), sentAt),
-                        "%s got a stale table",
-                        attempt);
-                NO_MISSING_FILE.check(
-                        !lostAListBefore(Version.of(original.name(), body), sentAtMillis),
-                        "%s got a later version whose lists are gone",
-                        attempt);
-            }
+        if (landing == null) {
+            world.coverage.add("rerun done by " + attempt.request.operation());
+        }
+        if (attempt.request.operation() != Operation.COMMIT_TABLE) {
+            return;
+        }
+        Version shown = Version.of(attempt.request.name(), body);
+        if (landing == null || lapsed) {
+            // The guards find a table that has lost its name too, and then show a version that had the commit.
+            boolean keptName =
+                    !lapsed && truth.keptName(attempt.writes().getFirst().base(), attempt.madeAt);
+            FRESH_READS.check(wasCurrent(shown, keptName ? attempt.madeAt : 0), "%s got a stale table", attempt);
+        } else if (!landing.version().json().equals(shown.json())) {
+            world.coverage.add("replay of a later version");
+            SAME_OUTCOME.check(lostAFile(landing.version()), "%s got another version", attempt);
+            FRESH_READS.check(
+                    shown.uuid().equals(landing.version().uuid()) && wasCurrent(shown, sentAt),
+                    "%s got a stale table",
+                    attempt);
+        }
+        // A replay must say that its commit landed, even if an engine has since deleted the dropped table's files.
+        if (truth.now()
+                .all()
+                .noneMatch(table -> table.uuid().equals(shown.uuid()) && world.lake.hasLostAFileOf(table))) {
+            NO_MISSING_FILE.check(
+                    !lostAListBefore(shown, sentAtMillis), "%s got a version whose lists are gone", attempt);
             checkMetadataFile(body);
         }
+    }
+
+    /** The landing that a success must show. A rerun that is done has none of its own. */
+    private static Attempt.Landing landingOf(Attempt attempt) {
+        List<Attempt.Landing> landings = attempt.goal.landings;
+        return attempt.goal.run != null || attempt.landing != null || landings.isEmpty()
+                ? attempt.landing
+                : landings.getFirst();
+    }
+
+    private boolean lostAFile(Version version) {
+        String file = version.metadata().metadataFileLocation();
+        return lostAListBefore(version, Long.MAX_VALUE) || (file != null && !world.lake.exists(file));
     }
 
     private boolean lostAListBefore(Version version, long millis) {
@@ -159,33 +191,9 @@ final class ReplyChecker {
                 .anyMatch(snapshot -> world.lake.wasDeletedBefore(snapshot.manifestListLocation(), millis));
     }
 
-    /** Whether it is the table with this UUID as it was at some time since a position, be it with a name or dropped. */
-    private boolean wasCurrent(Version shown, String uuid, int sentAt) {
-        // If it had no name then, the drop that counts is the last one before.
-        int named = sentAt;
-        while (named > 0
-                && truth.since(named).getFirst().values().stream()
-                        .noneMatch(it -> it.uuid().equals(uuid))) {
-            named--;
-        }
-        return shown.uuid().equals(uuid)
-                && (truth.since(sentAt).stream()
-                                .flatMap(state -> state.values().stream())
-                                .anyMatch(table -> table.json().equals(shown.json()))
-                        || wasDroppedAs(shown, truth.since(named)));
-    }
-
-    private static boolean wasDroppedAs(Version shown, List<Map<String, Version>> states) {
-        List<Version> versions = states.stream()
-                .map(state -> state.values().stream()
-                        .filter(table -> table.uuid().equals(shown.uuid()))
-                        .findFirst()
-                        .orElse(null))
-                .toList();
-        return IntStream.range(1, versions.size())
-                .anyMatch(i -> versions.get(i) == null
-                        && versions.get(i - 1) != null
-                        && versions.get(i - 1).essence().equals(shown.essence()));
+    private boolean wasCurrent(Version shown, int since) {
+        return truth.since(since).stream()
+                .anyMatch(state -> state.all().anyMatch(table -> table.json().equals(shown.json())));
     }
 
     private void checkMetadataFile(JsonNode body) {

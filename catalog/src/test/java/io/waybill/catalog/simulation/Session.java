@@ -13,26 +13,29 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One client's way to the cluster. It resends until it has a final reply, and shows every reply to the checker. */
 final class Session {
     private final World world;
     private final Cluster cluster;
+    private final Truth truth;
     private final ReplyChecker checker;
     private final List<Attempt> attempts;
     private final String client;
 
-    Session(World world, Cluster cluster, ReplyChecker checker, List<Attempt> attempts, String client) {
+    Session(World world, Cluster cluster, Truth truth, ReplyChecker checker, String client) {
         this.world = world;
         this.cluster = cluster;
+        this.truth = truth;
         this.checker = checker;
-        this.attempts = attempts;
+        this.attempts = world.attempts;
         this.client = client;
     }
 
-    /** Returns null if there is no such table. */
+    /** Returns null if there is no such table, or it is damaged. */
     Version load(String name, Operation operation) {
-        Reply reply = untilFinal(() -> {
+        Reply reply = untilFinal(List.of(name), () -> {
             int sentAt = world.log.lastIndex();
             return cluster.send(Requests.read(operation, name, client), seen -> checker.loaded(name, sentAt, seen));
         });
@@ -50,7 +53,8 @@ final class Session {
     }
 
     Attempt attempt(Attempt.Goal goal, Request request, List<Intent> intents) {
-        attempts.add(new Attempt(attempts.size(), goal, request, intents, world.scheduler.millis()));
+        attempts.add(
+                new Attempt(attempts.size(), goal, request, intents, world.scheduler.millis(), world.log.lastIndex()));
         world.scheduler.trace(client + " makes " + attempts.getLast() + " " + new String(request.body(), UTF_8));
         return attempts.getLast();
     }
@@ -59,7 +63,11 @@ final class Session {
         if (world.weather.strikes(REPEATED_REQUEST)) {
             world.outside.schedule(world.scheduler.delay(world.scheduler.pick(List.of(1, 50))), () -> abandon(attempt));
         }
-        return untilFinal(() -> send(attempt));
+        List<String> names = Stream.concat(
+                        Stream.of(attempt.request.name()),
+                        attempt.writes().stream().map(write -> write.base().name()))
+                .toList();
+        return untilFinal(names, () -> send(attempt));
     }
 
     /** Sends a request and does not wait. */
@@ -67,13 +75,8 @@ final class Session {
         var _ = send(attempt);
     }
 
-    /** Any attempt that any client has made, perhaps days ago. */
-    Attempt anyAttempt() {
-        return world.scheduler.pick(attempts);
-    }
-
     void lookUp(Attempt attempt) {
-        boolean landed = attempt.hasLanded();
+        boolean landed = attempt.landing != null;
         boolean answered = attempt.answer != null;
         cluster.send(
                         Requests.read(Operation.LOOK_UP_KEY, attempt.key(), client),
@@ -87,10 +90,12 @@ final class Session {
         return cluster.send(attempt.request, seen -> checker.answered(attempt, sentAt, sentAtMillis, seen));
     }
 
-    private Reply untilFinal(Supplier<CompletableFuture<Reply>> send) {
+    /** It gives up on a table that only an operator can mend. */
+    private Reply untilFinal(List<String> names, Supplier<CompletableFuture<Reply>> send) {
         while (true) {
             Reply reply = send.get().join();
-            if (ReplyChecker.isFinal(reply)) {
+            if (ReplyChecker.isFinal(reply)
+                    || names.stream().map(truth.now().tables()::get).anyMatch(truth::isDamaged)) {
                 return reply;
             }
             world.outside.sleep(Duration.ofMillis(world.scheduler.random.nextInt(100)));

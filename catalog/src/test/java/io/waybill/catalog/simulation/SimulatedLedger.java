@@ -29,7 +29,8 @@ final class SimulatedLedger implements Ledger {
     private final World world;
     private final Scheduler scheduler;
     private final Scheduler.Machine node;
-    private final Replica replica = Replica.inMemory();
+    private final Replica replica;
+    private final int start;
     private final List<Verdict> verdicts = new ArrayList<>();
     private final List<Runnable> waiters = new ArrayList<>();
     private final double tripMillis;
@@ -46,9 +47,16 @@ final class SimulatedLedger implements Ledger {
         this.node = node;
         tripMillis = scheduler.pick(List.of(0.3, 1.0, 8.0));
         pauseMillis = scheduler.pick(List.of(0.3, 3.0));
-        applyThrough(scheduler.random.nextInt(world.log.lastIndex() + 1));
+        start = world.log.start();
+        replica = world.log.newReplica();
+        // A restored node serves only once its log has dated the restore.
+        applyThrough(scheduler.random.nextInt(start == 0 ? 0 : start + 1, world.log.lastIndex() + 1));
         stalledUntilMillis = scheduler.millis() + scheduler.delay(20).toMillis();
         world.log.follow(_ -> node.schedule(scheduler.delay(tripMillis), this::catchUp));
+    }
+
+    int appliedIndex() {
+        return start + verdicts.size();
     }
 
     void cutOff(Duration time) {
@@ -64,19 +72,19 @@ final class SimulatedLedger implements Ledger {
             if (scheduler.chance(0.6)) {
                 // One in ten is held for so long that it arrives in the next burst, hours later.
                 long heldMillis = scheduler.chance(0.1) ? 180_000 : Math.max(0, cutOffUntilMillis - scheduler.millis());
-                world.outside.schedule(scheduler.delay(100).plusMillis(heldMillis), () -> world.log.append(bytes));
+                world.outside.schedule(scheduler.delay(100).plusMillis(heldMillis), () -> append(bytes));
             }
             return verdict;
         }
         // A command that has left arrives even if its node dies.
         world.outside.schedule(travel(), () -> {
-            int index = world.log.append(bytes);
+            int index = append(bytes);
             boolean repeated = world.weather.strikes(REPEATED_COMMAND);
             if (!repeated || scheduler.chance(0.5)) {
                 report(index, verdict);
             }
             if (repeated) {
-                world.outside.schedule(scheduler.delay(50), () -> report(world.log.append(bytes), verdict));
+                world.outside.schedule(scheduler.delay(50), () -> report(append(bytes), verdict));
             }
         });
         return verdict;
@@ -140,7 +148,7 @@ final class SimulatedLedger implements Ledger {
 
     @Override
     public long restoredAtMillis() {
-        return 0;
+        return replica.restoredAtMillis();
     }
 
     /** Threads switch only where they wait, so every read is a chance for other threads, and the rows, to move on. */
@@ -148,10 +156,15 @@ final class SimulatedLedger implements Ledger {
         if (world.weather.strikes(PREEMPTION) && SteppedThread.mayWait()) {
             node.sleep(scheduler.delay(pauseMillis));
         }
-        if (readers == 0 && isFollowing() && replica.appliedIndex() < world.log.lastIndex() && scheduler.chance(0.2)) {
-            applyThrough(replica.appliedIndex() + 1);
+        if (readers == 0 && isFollowing() && appliedIndex() < world.log.lastIndex() && scheduler.chance(0.2)) {
+            applyThrough(appliedIndex() + 1);
         }
         return replica;
+    }
+
+    /** What is still on its way at a restore reaches no log, and its node is dead. */
+    private int append(byte[] command) {
+        return world.log.start() == start ? world.log.append(command) : 0;
     }
 
     private Duration travel() {
@@ -164,7 +177,7 @@ final class SimulatedLedger implements Ledger {
     }
 
     private void report(int index, CompletableFuture<Verdict> verdict) {
-        onceCaughtUp(() -> verdict.complete(verdicts.get(index - 1)));
+        onceCaughtUp(() -> verdict.complete(verdicts.get(index - start - 1)));
     }
 
     /** Runs a task once the replica has all that is in the log now. */
@@ -189,8 +202,8 @@ final class SimulatedLedger implements Ledger {
     }
 
     private void applyThrough(long index) {
-        while (replica.appliedIndex() < index) {
-            verdicts.addAll(replica.apply(List.of(world.log.entry(replica.appliedIndex() + 1))));
+        while (appliedIndex() < index) {
+            verdicts.addAll(replica.apply(List.of(world.log.entry(appliedIndex() + 1))));
         }
     }
 

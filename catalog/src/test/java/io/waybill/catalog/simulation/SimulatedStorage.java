@@ -2,7 +2,9 @@ package io.waybill.catalog.simulation;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -16,15 +18,16 @@ import org.apache.iceberg.io.SeekableInputStream;
 final class SimulatedStorage implements FileIO {
     private static final long serialVersionUID = 1;
 
-    private final Map<String, byte[]> blobs;
+    /** @param get returns null for a file that is not there */
+    record Store(Function<String, byte[]> get, BiConsumer<String, byte[]> put, Consumer<String> delete) {}
+
+    private final Store store;
     private final Runnable journey;
-    private final Consumer<String> onDelete;
 
     /** @param journey runs on the way to the store and again on the way back, and may wait or throw */
-    SimulatedStorage(Map<String, byte[]> blobs, Runnable journey, Consumer<String> onDelete) {
-        this.blobs = blobs;
+    SimulatedStorage(Store store, Runnable journey) {
+        this.store = store;
         this.journey = journey;
-        this.onDelete = onDelete;
     }
 
     @Override
@@ -39,15 +42,18 @@ final class SimulatedStorage implements FileIO {
 
     @Override
     public void deleteFile(String location) {
-        call(() -> {
-            onDelete.accept(location);
-            return blobs.remove(location);
-        });
+        change(() -> store.delete.accept(location));
     }
 
     @Override
     public Map<String, String> properties() {
         return Map.of();
+    }
+
+    private void change(Runnable effect) {
+        journey.run();
+        effect.run();
+        journey.run();
     }
 
     private byte[] call(Supplier<byte[]> effect) {
@@ -71,7 +77,7 @@ final class SimulatedStorage implements FileIO {
 
         @Override
         public boolean exists() {
-            return call(() -> blobs.get(location)) != null;
+            return call(() -> store.get.apply(location)) != null;
         }
 
         @Override
@@ -115,13 +121,13 @@ final class SimulatedStorage implements FileIO {
 
                 @Override
                 public void close() {
-                    call(() -> blobs.put(location, bytes.toByteArray()));
+                    change(() -> store.put.accept(location, bytes.toByteArray()));
                 }
             };
         }
 
         private byte[] fetch() {
-            byte[] bytes = call(() -> blobs.get(location));
+            byte[] bytes = call(() -> store.get.apply(location));
             if (bytes == null) {
                 throw new NotFoundException("No such file: %s", location);
             }

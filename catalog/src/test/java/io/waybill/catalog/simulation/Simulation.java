@@ -4,7 +4,6 @@ import com.google.common.collect.Multiset;
 import io.waybill.catalog.Operation;
 import io.waybill.ledger.Ledger;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,27 +18,33 @@ final class Simulation {
     private static final int BURSTS = 3;
     private static final int ACTIONS_PER_BURST = 24;
     private static final Duration PATIENCE = Duration.ofMinutes(2);
+    /** For how long a deletion whose node or storage failed may keep registers and commits out of its directory. */
+    private static final Duration FAILED_DELETION = Duration.ofMinutes(30);
+
     private static final List<Duration> GAPS = List.of(
             Duration.ofMinutes(4),
             Duration.ofHours(2),
             Duration.ofHours(13),
-            Duration.ofHours(24).minus(PATIENCE).minusSeconds(1),
+            Duration.ofHours(24).minus(PATIENCE).minusSeconds(5),
             Duration.ofHours(26));
 
     private final World world;
     private final Scheduler scheduler;
     private final Cluster cluster;
+    private final Operator operator;
     private final List<Client> clients;
 
     private Simulation(long seed, UnaryOperator<Ledger> decorator) {
         world = new World(seed);
         scheduler = world.scheduler;
-        List<Attempt> attempts = new ArrayList<>();
-        ReplyChecker checker = new ReplyChecker(world, new Truth(world, new LogChecker(world, attempts)));
+        Truth truth = new Truth(world);
         cluster = new Cluster(world, decorator);
+        operator = new Operator(world, cluster, truth);
+        truth.tell(new LogChecker(world, new DeletionChecker(world, truth, operator::backedUp)));
+        ReplyChecker checker = new ReplyChecker(world, truth);
         clients = IntStream.range(0, scheduler.pick(List.of(3, 6, 12, 24)))
                 .mapToObj(n -> "client" + n)
-                .map(name -> new Client(world, new Session(world, cluster, checker, attempts, name), name))
+                .map(name -> new Client(world, new Session(world, cluster, truth, checker, name)))
                 .toList();
     }
 
@@ -58,16 +63,21 @@ final class Simulation {
     }
 
     private Result run() {
-        scheduler.trace(world.weather.toString());
+        scheduler.trace(world.toString());
         finish(start(clients.subList(0, 1), this::setUp));
         for (int burst = 0; burst < BURSTS; burst++) {
             burst();
             scheduler.skip(scheduler.pick(GAPS));
             world.log.tick();
+            scheduler.runUntil(() -> false, Duration.ofSeconds(1));
+            operator.betweenBursts();
         }
+        operator.takeOver();
+        idle();
         cluster.sweep();
         idle();
         finish(start(clients.subList(0, 3), client -> IntStream.range(0, 3).forEach(_ -> client.retryLate())));
+        finish(start(clients.subList(0, 1), client -> World.NAMES.forEach(client::doSoundWork)));
         return new Result(scheduler.traceHash(), world.coverage);
     }
 
@@ -91,6 +101,7 @@ final class Simulation {
             if (scheduler.chance(0.3)) {
                 cluster.sweep();
             }
+            operator.duringWork();
         }
         // Small faults go on for longer, while nodes come back.
         scheduler.runUntil(work::isDone, Duration.ofSeconds(10));
@@ -113,6 +124,11 @@ final class Simulation {
     }
 
     private void finish(CompletableFuture<Void> work) {
+        if (!scheduler.runUntil(work::isDone, PATIENCE) && world.metADeletion) {
+            world.coverage.add("waited for a failed deletion");
+            scheduler.skip(FAILED_DELETION);
+            world.log.tick();
+        }
         Promise.PROGRESS.check(scheduler.runUntil(work::isDone, PATIENCE), "clients are stuck, with no fault left");
     }
 

@@ -9,23 +9,37 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.ValidationException;
 
-/** A table under a name, as a reply showed it and as Iceberg's parser understands that. */
-record Version(String name, JsonNode json, TableMetadata metadata) {
+/**
+ * A table at one moment, as a reply or the ledger showed it and as Iceberg's parser understands that.
+ *
+ * @param id tells copies of a table apart, or is 0 in a reply
+ */
+record Version(String name, long id, JsonNode json, TableMetadata metadata) {
     /** The part of a table that only a client's request may change. */
     record Essence(String uuid, int schemaId, Map<String, SnapshotRef> refs) {
+        /** A null ref is removed. */
         Essence withRef(String name, SnapshotRef ref) {
             Map<String, SnapshotRef> moved = new TreeMap<>(refs);
-            moved.put(name, ref);
+            moved.compute(name, (_, _) -> ref);
             return new Essence(uuid, schemaId, moved);
         }
     }
 
     static Version of(String name, JsonNode reply) {
+        return of(
+                name, 0, reply.get("metadata"), reply.path("metadata-location").textValue());
+    }
+
+    static Version of(String name, long id, JsonNode json, String file) {
         try {
-            return new Version(name, reply.get("metadata"), TableMetadataParser.fromJson(reply.get("metadata")));
+            return new Version(name, id, json, TableMetadataParser.fromJson(file, json));
         } catch (ValidationException | IllegalArgumentException e) {
             throw new Promise.Broken(Promise.LINEAR_HISTORY, "Iceberg rejects table " + name + ": " + e.getMessage());
         }
+    }
+
+    static Long idOf(Snapshot snapshot) {
+        return snapshot == null ? null : snapshot.snapshotId();
     }
 
     String uuid() {
@@ -33,15 +47,18 @@ record Version(String name, JsonNode json, TableMetadata metadata) {
     }
 
     Long headId(String branch) {
-        return metadata.ref(branch) == null ? null : metadata.ref(branch).snapshotId();
+        return branch == null || metadata.ref(branch) == null
+                ? null
+                : metadata.ref(branch).snapshotId();
     }
 
     boolean hasBranch(String name) {
         return metadata.ref(name) != null && metadata.ref(name).isBranch();
     }
 
+    /** What a write to a branch builds on. One that is staged, with a null branch, or that starts a branch builds on main. */
     Snapshot head(String branch) {
-        return metadata.ref(branch) == null ? null : metadata.snapshot(headId(branch));
+        return headId(branch) == null ? metadata.currentSnapshot() : metadata.snapshot(headId(branch));
     }
 
     Essence essence() {

@@ -49,6 +49,10 @@ final class Weather {
         this.faulty = faulty;
     }
 
+    boolean isFaulty() {
+        return faulty;
+    }
+
     boolean strikes(Fault fault) {
         return faulty && scheduler.chance(rates.get(fault));
     }

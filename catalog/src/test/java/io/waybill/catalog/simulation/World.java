@@ -2,21 +2,41 @@ package io.waybill.catalog.simulation;
 
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
-import org.apache.iceberg.DataFile;
+import java.util.Map;
 
 /** What all the parts of one run share. */
 final class World {
     static final String WAREHOUSE = "s3://warehouse";
     static final String NAMESPACE = "freight";
 
-    /** One more name than there are tables at first, for renames. */
+    /** One more name than there are tables at first, for renames and copies. */
     static final List<String> NAMES = List.of("a", "b", "c");
+
+    /** A kind of work. Each seed leaves some out and favours others, so that it goes deep into a few. */
+    enum Theme {
+        DELETES,
+        RUNS,
+        REFS,
+        NAMES,
+        REGISTERS,
+        BACKUPS
+    }
 
     final Scheduler scheduler;
     final Weather weather;
     final SimulatedLog log;
     final Lake lake;
+    final Contents contents;
+    final Planner planner;
+    final History history = new History();
+    final List<Attempt> attempts = new ArrayList<>();
+    final List<Run> runs = new ArrayList<>();
+
+    /** Versions whose metadata files someone has kept a note of. */
+    final List<Version> registrable = new ArrayList<>();
 
     /** Clients, the network and the log, none of which is ever killed. */
     final Scheduler.Machine outside;
@@ -27,21 +47,46 @@ final class World {
     /** The share of work that goes to the first table. */
     final double heat;
 
+    /** Whether the last request that had to be sent again was kept out by a deletion. */
+    boolean metADeletion;
+
     /** Low or none, since a node stops overlapping its file checks once one has failed. */
     private final double lostUploads;
+
+    private final Map<Theme, Integer> weights = new EnumMap<>(Theme.class);
 
     World(long seed) {
         scheduler = new Scheduler(seed);
         lake = new Lake(scheduler::millis);
+        contents = new Contents(lake);
+        planner = new Planner(this);
         weather = new Weather(scheduler);
         heat = scheduler.pick(List.of(0.0, 0.5, 0.95));
         lostUploads = scheduler.pick(List.of(0.0, 0.03, 0.1));
+        for (Theme theme : Theme.values()) {
+            weights.put(theme, scheduler.pick(List.of(0, 1, 1, 4)));
+        }
         log = new SimulatedLog(scheduler);
         outside = scheduler.new Machine();
     }
 
-    /** The file of one new row, which now and then is not there. */
-    DataFile uploadNewRow() {
-        return scheduler.chance(lostUploads) ? lake.loseNewRow() : lake.writeNewRow();
+    int weight(Theme theme) {
+        return weights.get(theme);
+    }
+
+    boolean losesAnUpload() {
+        return weather.isFaulty() && scheduler.chance(lostUploads);
+    }
+
+    /** What a job does with its data and delete files once it has been refused. */
+    void cleanUp(Plan plan) {
+        if (plan.ownsFiles) {
+            plan.addedPaths().forEach(lake::delete);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return weather + " " + weights;
     }
 }

@@ -1,0 +1,65 @@
+package io.waybill.catalog.simulation;
+
+import static io.waybill.catalog.simulation.ReplyChecker.DAY_MILLIS;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Checks every deletion, the catalog's and the clients', before it happens. No file may go that is {@linkplain
+ * Reachability reached} by a table that has a name, can be undropped, is in a held backup, or has left the catalog.
+ */
+final class DeletionChecker {
+    private final World world;
+    private final Truth truth;
+    private final Supplier<List<Version>> backedUp;
+    private final List<Version> departed = new ArrayList<>();
+    private final IdentityHashMap<Version, Set<String>> reached = new IdentityHashMap<>();
+
+    DeletionChecker(World world, Truth truth, Supplier<List<Version>> backedUp) {
+        this.world = world;
+        this.truth = truth;
+        this.backedUp = backedUp;
+        world.lake.beforeDelete(this::check);
+    }
+
+    /** An unregistered table lives on elsewhere, even if a restore makes the catalog forget that. */
+    void left(Version table) {
+        departed.add(table);
+    }
+
+    void cameBack(Version table) {
+        departed.removeIf(it -> it.uuid().equals(table.uuid()));
+    }
+
+    private void check(String location) {
+        if (!world.lake.exists(location)) {
+            return;
+        }
+        world.scheduler.trace("delete " + location);
+        world.coverage.add(location.contains("/client-") ? "client's file deleted" : "catalog's file deleted");
+        List<Version> undroppable = truth.now().drops().stream()
+                .filter(drop -> world.scheduler.millis() - drop.atMillis() < DAY_MILLIS)
+                .map(Truth.Drop::table)
+                .toList();
+        requireUnreached(location, truth.now().tables().values(), "has a name");
+        requireUnreached(location, undroppable, "can be undropped");
+        requireUnreached(location, backedUp.get(), "is in a held backup");
+        requireUnreached(location, departed, "was unregistered");
+    }
+
+    private void requireUnreached(String location, Collection<Version> tables, String why) {
+        for (Version table : tables) {
+            Promise.NO_MISSING_FILE.check(
+                    !reached.computeIfAbsent(table, world.lake::reachedBy).contains(location),
+                    "%s was deleted, and %s needs it, which %s",
+                    location,
+                    table.name(),
+                    why);
+        }
+    }
+}
