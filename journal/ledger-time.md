@@ -58,6 +58,7 @@ Three things showed only while building it:
 - **Silent storage and storage without a clock differ.** Both used to be "no referee". Silence must confirm nothing, or an outage at a start would let any jump through. A FileIO that
   cannot list can never confirm, so there the voters decide alone.
 - **The age of the last survey is no test for a pause.** With a long election timeout and a frozen voter, a survey takes seconds. `LeapWatch` compares the wall clock's lead over the
-  ledger's clock with the lead at the last survey but one, since a jump takes two. Reads wait for it, so one clock that leaps costs a delay and no 503.
+  node's running time with the lead at the last survey but one, since a jump takes two. Reads wait for it, so one clock that leaps costs a delay and no 503.
+  Its first version measured against the ledger's clock, so the lead from before a jump hid a pause just after a start. Repeating its test on two loaded cores showed that, in 5 runs of 12.
 
 Checks on real processes can no longer reach a purge by restarting with later clocks. They need clocks that run fast, the monotonic one too.

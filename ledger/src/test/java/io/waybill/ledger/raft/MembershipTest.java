@@ -1,7 +1,9 @@
 package io.waybill.ledger.raft;
 
 import static io.waybill.ledger.raft.TestCluster.await;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -10,10 +12,12 @@ import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.net.Frame;
 import io.waybill.ledger.raft.net.Topic;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class MembershipTest {
@@ -134,11 +138,15 @@ class MembershipTest {
     }
 
     @Test
+    @Timeout(value = 2, unit = MINUTES, threadMode = SEPARATE_THREAD)
     void aPlannedStopLeavesALeaderBehind() {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            String leader = cluster.leader();
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            // Only the handover may change the leader, however slow the machine is.
+            cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(10));
+            String leader = cluster.startAll().leader();
             RaftLedger stopping = cluster.node(leader);
             long term = stopping.status().term();
+            cluster.time.stop();
             cluster.stop(leader);
             assertThat(stopping.status().term()).isGreaterThan(term);
             await().until(() -> !cluster.leader().equals(leader));

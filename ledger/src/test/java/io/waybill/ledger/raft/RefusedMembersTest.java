@@ -40,7 +40,7 @@ class RefusedMembersTest {
     @Test
     void aReplacementThatIsNotRunningChangesNothing() {
         try (TestCluster cluster = new TestCluster(root, 1)) {
-            cluster.tuning = config -> config.patience(Duration.ofSeconds(4));
+            cluster.time.shortestSkippedSleep = Duration.ofMillis(100); // the pause between two looks for the new node
             Membership membership = cluster.startAll().node("n1").membership();
             membership.add(cluster.member("n2"));
             for (String id : List.of("n1", "n2")) {

@@ -15,13 +15,15 @@ import java.util.function.Supplier;
  * ahead in it. Clusters that must agree on the time share one.
  */
 final class TestTime implements InstantSource {
-    /** A shorter sleep is a pause between two polls of something that takes real time. */
-    private static final Duration SHORTEST_SKIPPED_SLEEP = Duration.ofSeconds(2);
-
     /** Far less than a node takes for a pause. */
     private static final Duration STEP = Duration.ofMillis(100);
 
     private final AtomicLong skippedNanos = new AtomicLong();
+
+    /** A shorter sleep is a pause between two polls of something that takes real time. */
+    volatile Duration shortestSkippedSleep = Duration.ofSeconds(2);
+
+    private volatile long stoppedAtNanos = Long.MAX_VALUE;
 
     @Override
     public Instant instant() {
@@ -31,6 +33,11 @@ final class TestTime implements InstantSource {
     /** Moves every clock at once. To the nodes, a long skip is a pause of them all. */
     void skip(Duration time) {
         skippedNanos.addAndGet(time.toNanos());
+    }
+
+    /** Stops the monotonic clocks, so that none of the ledger's deadlines passes however slow the machine is. */
+    void stop() {
+        stoppedAtNanos = System.nanoTime();
     }
 
     /** Makes the time run several times as fast until something holds. */
@@ -57,12 +64,12 @@ final class TestTime implements InstantSource {
 
             @Override
             public long nanoTime() {
-                return System.nanoTime() + skippedNanos.get();
+                return Math.min(System.nanoTime(), stoppedAtNanos) + skippedNanos.get();
             }
 
             @Override
             public void sleep(Duration time) {
-                if (time.compareTo(SHORTEST_SKIPPED_SLEEP) < 0) {
+                if (time.compareTo(shortestSkippedSleep) < 0) {
                     MachineClock.system().sleep(time);
                 } else {
                     skip(time);

@@ -207,7 +207,6 @@ class WrongClocksTest {
     void aNodeNeverCallsATimeFromBeforeAPauseCurrent() {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             RaftLedger node = cluster.node("n1");
-            await().until(() -> Connection.clockOf(node).isSet());
             cluster.write("n1", "before");
             long wokeAt = cluster.time.millis() + 38_000;
             cluster.time.skip(Duration.ofSeconds(38));

@@ -13,22 +13,22 @@ public final class LeapWatch {
 
     private final MachineClock machine;
     private final LedgerClock ledger;
-    private long leadAtLastSurvey = Long.MAX_VALUE;
-    private volatile long weighedLead = Long.MAX_VALUE;
+    private long leadAtLastSurvey = Long.MIN_VALUE;
+    private volatile long weighedLead = Long.MIN_VALUE;
 
     public LeapWatch(MachineClock machine, LedgerClock ledger) {
         this.machine = machine;
         this.ledger = ledger;
     }
 
-    /** Whether the wall clock has leapt since the surveys that the ledger's clock rests on. */
+    /** Whether the wall clock has leapt since the surveys that the ledger's clock rests on, or there are none yet. */
     public boolean hasLeapt() {
         return lead() - HARMLESS_LEAP_MILLIS > weighedLead;
     }
 
-    /** How far the wall clock is ahead of the ledger's. */
+    /** How far the wall clock is ahead of the node's running time. Only changes of this mean anything. */
     long lead() {
-        return machine.wallMillis() - ledger.lastRead();
+        return machine.wallMillis() - ledger.runningMillis();
     }
 
     /** Takes the lead as a survey began, once that is weighed. It counts from the next, since a jump takes two. */

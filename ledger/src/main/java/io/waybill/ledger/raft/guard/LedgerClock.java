@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -47,6 +48,7 @@ public final class LedgerClock {
     private static final long HARMLESS_STANDSTILL_MILLIS = 10_000;
 
     private final LongSupplier nanoTime;
+    private final AtomicLong runningNanos = new AtomicLong();
     private long readAt;
     private double millis;
     private double rate;
@@ -92,8 +94,9 @@ public final class LedgerClock {
         return possibleLagOf(lastRead) > 0;
     }
 
-    long lastRead() {
-        return lastRead;
+    /** For how long this node has run, without its pauses and whatever the jumps. */
+    long runningMillis() {
+        return NANOSECONDS.toMillis(runningNanos.get());
     }
 
     /** See {@link io.waybill.ledger.Ledger#standstillMillis}. */
@@ -110,7 +113,9 @@ public final class LedgerClock {
 
     public synchronized long now() {
         long nanos = nanoTime.getAsLong();
-        millis += rate * NANOSECONDS.toMicros(Math.clamp(nanos - readAt, 0, MAX_COAST_NANOS)) / 1000;
+        long ran = Math.clamp(nanos - readAt, 0, MAX_COAST_NANOS);
+        runningNanos.addAndGet(ran);
+        millis += rate * NANOSECONDS.toMicros(ran) / 1000;
         if (nanos - readAt > MAX_COAST_NANOS) {
             set = false;
             wasPaused = true;
