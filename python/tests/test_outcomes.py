@@ -19,7 +19,7 @@ from pyiceberg.table.update.snapshot import ManageSnapshots
 from pyiceberg.types import StringType
 from test_catalog import SCHEMA, ids, landed_then, ours, rows
 
-from waybill import WaybillCatalog
+from waybill import CannotTellError, WaybillCatalog
 
 
 @pytest.fixture
@@ -61,6 +61,20 @@ def test_a_resend_whose_token_is_refused_gets_another(gateway: Gateway, provider
 
     assert len(set(gateway.keys)) == 1
     assert ids(table) == [1]
+
+
+def test_a_skipped_run_is_not_done(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+
+    def run(number: int) -> None:
+        table.append(rows(number), {"waybill.writer": "nightly", "waybill.writer-sequence": str(number)})
+
+    run(1)
+    run(3)
+    with pytest.raises(CannotTellError, match="Sequence 2 of writer nightly"):
+        run(2)
+
+    assert sorted(ids(table)) == [1, 3]
 
 
 def test_an_old_table_object_keeps_a_newer_retention(cluster: Cluster, name: str) -> None:

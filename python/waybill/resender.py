@@ -175,7 +175,7 @@ class Resender(ForkSafeAdapter):
         if landed.get("outcome") != "committed":
             raise _give_up(repeat, answer)
         if "intent" not in landed and not repeat.headers[INTENT] == landed.get("operation", "append") == "append":
-            raise RESTError(
+            raise CannotTellError(
                 f"The writer's number has landed as snapshot {landed.get('snapshot-id')}, which may be another change:"
                 " the catalog did not compare their steps. This one was not applied"
             )

@@ -67,8 +67,7 @@ class ExpiryLimitsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Every writer name keeps a row for as long as its table exists")
-    void writerNamesThatWereUsedOnceAreForgottenInTheEnd() {
+    void aWriterNameThatWasUsedOnceKeepsOneHighestRunForGood() {
         int names = 100;
         for (int i = 0; i < names; i++) {
             ObjectNode append = appendOf(file(table));
@@ -80,8 +79,8 @@ class ExpiryLimitsTest extends OnOneTable {
 
         long tableId = requireNonNull(Names.tableId(catalog.ledger.rows().get(Names.key(NAME))));
         AtomicInteger rows = new AtomicInteger();
-        RowKind.LATEST_RUNS.forEach(catalog.ledger.rows(), tableId, (_, _) -> rows.incrementAndGet());
-        assertThat(rows).as("rows for writers").hasValueLessThan(names);
+        RowKind.HIGHEST_RUN.forEach(catalog.ledger.rows(), tableId, (_, _) -> rows.incrementAndGet());
+        assertThat(rows).as("rows for writers").hasValue(names);
     }
 
     private Prepared appendToBranch() {

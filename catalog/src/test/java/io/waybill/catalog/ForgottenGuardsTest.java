@@ -10,12 +10,11 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns without a key of which the usual records are gone. */
 class ForgottenGuardsTest extends OnOneTable {
     @Test
-    void aRunThatExpiredBeforeItsTableWasRegistered() {
+    void theLastRunIsDoneThoughItExpiredBeforeItsTableWasRegistered() {
         lands(1);
         long second = lands(2);
         land(Prepared.append(table, file(table)));
@@ -23,7 +22,7 @@ class ForgottenGuardsTest extends OnOneTable {
         registerAgain();
 
         assertThat(run(2).headers()).containsEntry(Headers.SNAPSHOT_ID, "" + second);
-        assertThat(run(1).status()).isEqualTo(422);
+        assertCannotTell(run(1));
         lands(3);
         assertThat(run(2).headers()).containsEntry(Headers.SNAPSHOT_ID, "" + second);
         table.refresh();
@@ -31,7 +30,7 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    void butOneThatWasRolledBackBeforeThatLandsAgain() {
+    void aRunThatWasRolledBackAndExpiredBeforeARegisterNeedsANewNumber() {
         long before = land(Prepared.append(table, file(table))).snapshot().snapshotId();
         lands(1);
         table.manageSnapshots().rollbackTo(before).commit();
@@ -39,11 +38,12 @@ class ForgottenGuardsTest extends OnOneTable {
         expireAllButHead();
         registerAgain();
 
-        lands(1);
+        assertCannotTell(run(1));
+        lands(2);
     }
 
     @Test
-    void runsThatTheFirstReleaseRegisteredWithoutRecords() {
+    void runsThatTheFirstReleaseRegisteredAreGivenRecords() {
         long first = lands(1);
         long second = lands(2);
         registerAgain();
@@ -59,8 +59,7 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A metadata file has no trace of a run whose snapshot has expired")
-    void aRunThatExpiredWhileItsTableWasElsewhere() {
+    void anExpiredRunIsRefusedThoughItsTableWasErasedBeforeTheRegister() {
         lands(1);
         land(Prepared.append(table, file(table)));
         expireAllButHead();
@@ -69,14 +68,13 @@ class ForgottenGuardsTest extends OnOneTable {
         catalog.owner.sweep(_ -> true);
         registerUnderItsName(file);
 
-        run(1);
-
-        table.refresh();
-        assertThat(Lake.live(table, "main")).hasSize(2);
+        assertCannotTell(run(1));
+        lands(2);
+        assertThat(Lake.live(table, "main")).hasSize(3);
     }
 
     @Test
-    void anOldFlinkCommitWhoseFileWasCompacted() {
+    void anOldFlinkCommitIsDoneThoughItsFileWasCompacted() {
         Prepared again = Prepared.append(table, checkpoint(1), List.of(compactedFlinkFile()));
         Prepared restarted = Prepared.append(table, checkpoint(1), List.of(file(table)));
         catalog.advance(Duration.ofDays(30));
@@ -88,7 +86,7 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    void butItLandsOnceTheTableHasBeenEmptied() {
+    void anOldFlinkCommitLandsAgainOnceTheTableHasBeenEmptied() {
         ObjectNode again = appendOf(compactedFlinkFile());
         checkpoint(1).forEach(again.putObject("summary")::put);
         catalog.advance(Duration.ofDays(30));
@@ -99,42 +97,23 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A metadata file has no trace of a Flink commit whose snapshot has expired")
-    void anOldFlinkCommitFromBeforeARegister() {
+    void aFlinkCommitThatExpiredBeforeARegisterIsRefusedAndTheNextLands() {
         DataFile first = compactedFlinkFile();
         registerAgain();
         table.refresh();
         Prepared again = Prepared.append(table, checkpoint(1), List.of(first));
+        Prepared next = Prepared.append(table, checkpoint(11), List.of(file(table)));
         catalog.advance(Duration.ofHours(30));
 
-        commit(again);
+        assertCannotTell(commit(again));
+        land(next);
 
         table.refresh();
-        assertThat(Lake.live(table, "main")).hasSize(10);
+        assertThat(Lake.live(table, "main")).hasSize(11);
     }
 
     @Test
-    @ExpectedToFail("The catalog cannot see which files an encrypted commit adds")
-    void anEncryptedFlinkCommit() {
-        recreate(3);
-        call(Operation.COMMIT_TABLE, """
-                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"encryption.key-id": "m"}},
-                 {"action": "add-encryption-key", "encryption-key": {"key-id": "k", "encrypted-key-metadata": "AA=="}}]}""");
-        for (long id = 1; id <= 2; id++) {
-            call(Operation.COMMIT_TABLE, """
-                    {"requirements": [], "updates": [
-                     {"action": "add-snapshot", "snapshot": {"snapshot-id": %d, "sequence-number": %1$d, "key-id": "k",
-                      "timestamp-ms": %d, "first-row-id": %1$d, "added-rows": 1, "manifest-list": "%s",
-                      "parent-snapshot-id": %d, "summary": {"operation": "append", "added-data-files": "1",
-                       "flink.job-id": "j", "flink.max-committed-checkpoint-id": "7"}}},
-                     {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %1$d}]}""".formatted(id, catalog.ledger.now(), Lake.write(table), id == 1 ? -1 : 1));
-        }
-
-        assertThat(catalog.load(NAME.name()).snapshots()).hasSizeLessThan(2);
-    }
-
-    @Test
-    void anAppendWithoutAKeyWhoseFileHasBeenDeleted() {
+    void anAppendWithoutAKeyIsRefusedThoughItsFileHasBeenDeleted() {
         DataFile file = file(table);
         call(Operation.APPEND, appendOf(file), null, null);
         table.newDelete().deleteFile(file).commit();
@@ -148,7 +127,7 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    void aLiveFileThatLandedOverADayAgo() {
+    void aLiveFileIsRefusedThoughItLandedOverADayAgo() {
         DataFile file = file(table);
         land(Prepared.append(table, file));
         catalog.advance(Duration.ofHours(26));

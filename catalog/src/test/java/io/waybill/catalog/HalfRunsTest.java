@@ -21,7 +21,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch has a run of several snapshots only if it has the last of them, and cannot take it on top of a part. */
 class HalfRunsTest extends OnOneTable {
@@ -67,7 +66,7 @@ class HalfRunsTest extends OnOneTable {
         expire(List.of(last.parentId(), last.snapshotId()));
         catalog.advance(Duration.ofHours(60));
 
-        assertThat(run(1).status()).isEqualTo(422);
+        assertCannotTell(run(1));
         lands(3);
     }
 
@@ -138,47 +137,35 @@ class HalfRunsTest extends OnOneTable {
             moveMain(last.parentId());
         }
 
-        assertThat(run(1).status()).isEqualTo(422);
+        assertCannotTell(run(1));
         moveMain(before);
         long again = lands(1);
         isDone(run(1), again);
     }
 
     @Test
-    void oneThatTheFirstReleaseRegisteredLandsAgainWithoutItsLastSnapshot() {
-        leaveAPartWithoutARecord();
-        lands(1);
-    }
-
-    @Test
-    @ExpectedToFail("Only the catalog that takes a run records its first part")
     void aPartWithoutARecordIsNotMadeTwice() {
-        leaveAPartWithoutARecord();
-        assertThat(run(1).status()).isEqualTo(422);
-    }
-
-    private void leaveAPartWithoutARecord() {
         Snapshot last = inTwoSnapshots(1);
         registerAgain();
         forgetRuns();
 
         isDone(run(1), last.snapshotId());
         moveMain(last.parentId());
+        assertCannotTell(run(1));
     }
 
     @Test
-    void alsoIfThatSnapshotExpiredBeforeTheRegister() {
+    void aPartIsRefusedThoughTheRestExpiredBeforeARegister() {
         Snapshot last = inTwoSnapshots(1);
         moveMain(last.parentId());
         expire(List.of(last.snapshotId()));
         registerAgain();
 
-        assertThat(run(1).status()).isEqualTo(422);
+        assertCannotTell(run(1));
     }
 
     @Test
-    @ExpectedToFail("A metadata file does not show that a snapshot's run went on in a child that has expired")
-    void alsoIfItsTableIsErasedByThen() {
+    void aPartIsRefusedThoughTheRestExpiredAndItsTableWasErased() {
         Snapshot last = inTwoSnapshots(1);
         moveMain(last.parentId());
         expire(List.of(last.snapshotId()));
@@ -187,7 +174,24 @@ class HalfRunsTest extends OnOneTable {
         catalog.owner.sweep(_ -> true);
         registerUnderItsName(file);
 
-        assertThat(run(1).headers()).doesNotContainEntry(Headers.SNAPSHOT_ID, "" + last.parentId());
+        assertCannotTell(run(1));
+    }
+
+    @Test
+    void aMetadataFileAloneShowsWhichRunsAreWhole() {
+        long first = lands(1);
+        Snapshot last = inTwoSnapshots(2);
+        String file = unregisterTheTable();
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner.sweep(_ -> true);
+        registerUnderItsName(file);
+
+        isDone(run(1), first);
+        isDone(run(2), last.snapshotId());
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}""".formatted(last.parentId())));
+        assertCannotTell(run(2));
     }
 
     @Test
@@ -214,13 +218,10 @@ class HalfRunsTest extends OnOneTable {
         expire(List.of(second));
         catalog.advance(Duration.ofHours(30));
 
-        assertThat(run(2).status()).isEqualTo(422);
+        assertCannotTell(run(2));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the record of a part is asked, and it lapses a day after its snapshot expires",
-            withExceptions = AssertionError.class)
     void aPartIsKnownDaysAfterItHasExpiredThoughALaterRunWasRolledBack() {
         Snapshot first = inTwoSnapshots(1);
         Snapshot second = inTwoSnapshots(2);
@@ -229,7 +230,7 @@ class HalfRunsTest extends OnOneTable {
         expire(List.of(first.parentId(), first.snapshotId(), second.parentId(), second.snapshotId()));
         catalog.advance(Duration.ofHours(30));
 
-        assertThat(run(1).status()).isEqualTo(422);
+        assertCannotTell(run(1));
     }
 
     /** Returns the second. */

@@ -1,5 +1,7 @@
 package io.waybill.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
@@ -66,7 +68,8 @@ abstract class OnOneTable {
     /** Leaves the table as the first release would have registered it, with no lines and no records of runs. */
     void forgetRuns() {
         long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
-        List<Edit> unknown = Stream.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.LATEST_RUNS)
+        List<Edit> unknown = Stream.of(
+                        RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.HIGHEST_RUN, RowKind.RUN_HORIZON)
                 .<Edit>map(kind ->
                         new Edit.DeleteRange(kind.of(id).pack(), kind.of(id).packEnd()))
                 .toList();
@@ -89,6 +92,12 @@ abstract class OnOneTable {
         TestCatalog.metadata(call(
                 Operation.REGISTER_TABLE,
                 "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(NAME.name(), file)));
+    }
+
+    static void assertCannotTell(Reply reply) {
+        assertThat(TestCatalog.json(reply).at("/error/type").asText())
+                .as(() -> TestCatalog.text(reply))
+                .isEqualTo("CannotTellException");
     }
 
     /** The snapshot inside a standard commit's body, for editing. */

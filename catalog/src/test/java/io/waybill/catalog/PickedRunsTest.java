@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cherry-pick is refused if its branch may have the run, though no record shows where. */
 class PickedRunsTest extends OnOneTable {
@@ -36,7 +35,7 @@ class PickedRunsTest extends OnOneTable {
 
     @ParameterizedTest
     @CsvSource({"'',''", "ana,ana", "ana,bo"})
-    void aRunThatExpiredOnTheBranchBeforeARegister(String writer, String picker) {
+    void aRunThatExpiredOnTheBranchBeforeARegisterIsNotPicked(String writer, String picker) {
         principal = writer;
         long audited = lands(1, AUDIT);
         long first = lands(1, MAIN);
@@ -49,17 +48,17 @@ class PickedRunsTest extends OnOneTable {
     }
 
     @Test
-    void aRunWhoseRecordHadLapsedWhenItWasMadeAgainElsewhere() {
+    void aRunWhoseRecordHasLapsedIsNotMadeAgainForAPick() {
         long first = lands(1, MAIN);
         lands(2, MAIN);
         expire(first);
         catalog.advance(Duration.ofHours(30));
 
-        isRefused(lands(1, AUDIT));
+        assertCannotTell(send(run(1, AUDIT)));
     }
 
     @Test
-    void aRunWhoseFirstPickWasCompactedAndExpiredBeforeARegister() {
+    void aRunWhoseFirstPickWasCompactedAndExpiredBeforeARegisterIsNotPicked() {
         long audited = lands(1, AUDIT);
         long other = append();
         isPicked(audited);
@@ -82,7 +81,7 @@ class PickedRunsTest extends OnOneTable {
 
     @ParameterizedTest
     @CsvSource({"ana,1", "bo,1", "bo,2"})
-    void aRegisteredRunThatItsPrincipalHasMadeAgain(String picker, int registers) {
+    void aRegisteredRunThatItsPrincipalHasMadeAgainIsNotPicked(String picker, int registers) {
         principal = "ana";
         long audited = lands(1, AUDIT);
         for (int i = 0; i < registers; i++) {
@@ -94,24 +93,15 @@ class PickedRunsTest extends OnOneTable {
         isRefused(audited);
     }
 
-    @Test
-    void aRunFromAnOpenClusterThatTheSenderHasMadeAgain() {
+    @ParameterizedTest
+    @ValueSource(strings = {"ana", "bo"})
+    void aSecuredClusterPicksNoRunWithoutAnOwner(String picker) {
         long audited = lands(1, AUDIT);
         principal = "ana";
         lands(1, MAIN);
 
-        isRefused(audited);
-    }
-
-    @Test
-    @ExpectedToFail("Nothing says whose the run was, and only the sender's records are asked")
-    void alsoIfAThirdPrincipalPicksIt() {
-        long audited = lands(1, AUDIT);
-        principal = "ana";
-        lands(1, MAIN);
-
-        principal = "bo";
-        isRefused(audited);
+        principal = picker;
+        assertCannotTell(pick(audited));
     }
 
     @ParameterizedTest
@@ -149,10 +139,7 @@ class PickedRunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A register does not carry over which retained snapshots are behind each gap in the history",
-            withExceptions = AssertionError.class)
-    void aRunThatWaitedOnAuditThroughAnExpiryAndARegisterIsPicked() {
+    void aRunThatWaitedOnAuditThroughAnExpiryAndARegisterNeedsANewNumber() {
         long first = lands(1, MAIN);
         table.manageSnapshots().replaceBranch(AUDIT, first).commit();
         long audited = lands(2, AUDIT);
@@ -161,7 +148,8 @@ class PickedRunsTest extends OnOneTable {
         expire(base, first, other);
         registerAgain();
 
-        isPicked(audited);
+        assertCannotTell(pick(audited));
+        isPicked(lands(3, AUDIT));
     }
 
     private void isPicked(long source) {
@@ -182,12 +170,16 @@ class PickedRunsTest extends OnOneTable {
         return land(Prepared.append(table, file(table))).snapshot().snapshotId();
     }
 
-    private long lands(int number, String branch) {
-        Prepared run = prepare(t -> {
+    private Prepared run(int number, String branch) {
+        return prepare(t -> {
             AppendFiles append = t.newFastAppend().appendFile(file(table)).toBranch(branch);
             append.set("waybill.writer", "nightly").set("waybill.writer-sequence", "" + number);
             append.commit();
         });
+    }
+
+    private long lands(int number, String branch) {
+        Prepared run = run(number, branch);
         TestCatalog.metadata(send(run));
         long id = run.snapshot().snapshotId();
         assertThat(table.snapshot(branch).snapshotId()).isEqualTo(id);

@@ -10,15 +10,14 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A table that is registered again has the runs that its metadata file does not show. */
+/** A table that is registered again knows the runs that its metadata file shows, and takes none of the others twice. */
 class RegisteredRunsTest extends OnOneTable {
     private String principal = "";
 
     @ParameterizedTest
     @ValueSource(strings = {"audit", "main"})
-    void aBranchsLastRunThoughItsWriterHasALaterOneElsewhere(String branch) {
+    void anExpiredRunIsRefusedAndALaterOneThatTheFileShowsElsewhereLands(String branch) {
         long first = lands(1, "main");
         long other = land(Prepared.append(table, file(table))).snapshot().snapshotId();
         lands(2, branch);
@@ -26,14 +25,14 @@ class RegisteredRunsTest extends OnOneTable {
         expire(first);
         registerAgain();
 
-        assertThat(run(1, "main").headers()).containsEntry(Headers.SNAPSHOT_ID, "" + first);
-        assertThat(run(0, "main").status()).isEqualTo(422);
+        assertCannotTell(run(1, "main"));
+        assertCannotTell(run(0, "main"));
         lands(2, "main");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void alsoIfItsRecordHasLapsed(boolean laterOneExpired) {
+    void aLapsedRunIsRefusedAndADiscardedOneLandsOnlyIfTheFileShowsIt(boolean laterOneExpired) {
         long first = lands(1, "main");
         long other = land(Prepared.append(table, file(table))).snapshot().snapshotId();
         long second = lands(2, "main");
@@ -45,12 +44,16 @@ class RegisteredRunsTest extends OnOneTable {
         catalog.advance(Duration.ofHours(30));
         registerAgain();
 
-        assertThat(run(1, "main").status()).isEqualTo(422);
-        lands(2, "main");
+        assertCannotTell(run(1, "main"));
+        if (laterOneExpired) {
+            assertCannotTell(run(2, "main"));
+        } else {
+            lands(2, "main");
+        }
     }
 
     @Test
-    void aRunThatWasCherryPickedFromASnapshotThatHasExpired() {
+    void aRunIsDoneThoughTheSnapshotThatItWasPickedFromHasExpired() {
         land(Prepared.append(table, file(table)));
         table.newFastAppend()
                 .appendFile(file(table))
@@ -68,10 +71,9 @@ class RegisteredRunsTest extends OnOneTable {
         assertThat(run(1, "main").headers()).containsEntry(Headers.SNAPSHOT_ID, "" + pick);
         table.refresh();
         table.manageSnapshots().rollbackTo(head).commit();
-        lands(1, "main");
+        assertCannotTell(run(1, "main"));
     }
 
-    /** The register does not know whose run 2 was, and run 1 is then the principal's own. */
     @Test
     void aPrincipalsRunThatIsOnlyOnAnotherBranchLandsBelowARegisteredOne() {
         principal = "ana";
@@ -88,26 +90,26 @@ class RegisteredRunsTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "ana"})
-    void aRunThatABranchsExpiredHistoryMayHaveIsRefusedThoughItHasLandedElsewhereSince(String sender) {
+    void aRunThatExpiredOnOneBranchIsRefusedOnAll(String sender) {
         principal = sender;
         land(Prepared.append(table, file(table)));
         long first = lands(1, "audit");
         lands(2, "audit");
         expire(first);
         registerAgain();
-        lands(1, "main");
 
-        assertThat(run(1, "audit").status()).isEqualTo(422);
+        assertCannotTell(run(1, "main"));
+        assertCannotTell(run(1, "audit"));
     }
 
     @Test
-    void anIdleBranchsLastRunThoughManyNewerTagsHaveOutlivedTheirParents() {
+    void anIdleBranchsExpiredRunIsRefusedThoughManyTagsHaveOutlivedTheirParents() {
         long first = expiredRunOnAudit();
         tagManyDays(false);
         isDone(run(1, "audit"), first);
         registerAgain();
 
-        isDone(run(1, "audit"), first);
+        assertCannotTell(run(1, "audit"));
     }
 
     @ParameterizedTest
@@ -125,29 +127,27 @@ class RegisteredRunsTest extends OnOneTable {
                 .createBranch("again", table.snapshot("old").snapshotId())
                 .commit();
 
-        assertThat(run(1, "again").status()).isEqualTo(422);
+        assertCannotTell(run(1, "again"));
         lands(2, "again");
     }
 
     @Test
-    void manyOldTagsDoNotKeepALaterRunFromLandingAgain() {
+    void manyOldTagsDoNotKeepADiscardedRunThatTheFileShowsFromLandingAgain() {
         principal = "ana";
         lands(1, "main");
         tagManyDays(false);
         long before = table.currentSnapshot().snapshotId();
-        long second = lands(2, "main");
+        lands(2, "main");
         table.manageSnapshots().rollbackTo(before).commit();
-        expire(second);
         registerAgain();
 
         lands(2, "main");
     }
 
     @Test
-    void aRunThatAnEarlierRegisterInheritedFromATableThatIsNowErased() {
+    void mainsLastRunIsDoneThroughTwoRegisters() {
         long first = lands(1, "main");
         land(Prepared.append(table, file(table)));
-        lands(2, "audit");
         expire(first);
         registerAndErase();
         isDone(run(1, "main"), first);
@@ -159,32 +159,32 @@ class RegisteredRunsTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {"", "ana"})
-    void alsoIfThatKnewOnlyItsNumber(String sender) {
+    void aForgottenRunIsRefusedThroughThreeRegisters(String sender) {
         principal = sender;
         forgottenRunOnMain();
         registerAndErase();
         registerAndErase();
         registerAgain();
 
-        assertThat(run(1, "main").status()).isEqualTo(422);
+        assertCannotTell(run(1, "main"));
         lands(3, "main");
     }
 
     @Test
-    void andItStaysRefusedOnceItHasLandedInAHistoryOfItsOwn() {
+    void aForgottenRunIsRefusedEvenInAHistoryOfItsOwn() {
         forgottenRunOnMain();
         registerAndErase();
         table.refresh();
         table.manageSnapshots().createBranch("old").commit();
         TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
                 {"requirements": [], "updates": [{"action": "remove-snapshot-ref", "ref-name": "main"}]}"""));
-        lands(1, "main");
 
-        assertThat(run(1, "old").status()).isEqualTo(422);
+        assertCannotTell(run(1, "main"));
+        assertCannotTell(run(1, "old"));
     }
 
     @Test
-    void aRunBehindASnapshotThatTheRegisterDropsForItsMissingList() {
+    void aRunBehindASnapshotThatTheRegisterDropsForItsMissingListIsDone() {
         long first = lands(1, "main");
         land(Prepared.append(table, file(table)));
         String list = table.currentSnapshot().manifestListLocation();
@@ -211,7 +211,7 @@ class RegisteredRunsTest extends OnOneTable {
         isDone(run(1, "audit"), first);
         registerAgain();
 
-        assertThat(run(1, "audit").status()).isEqualTo(422);
+        assertCannotTell(run(1, "audit"));
     }
 
     @Test
@@ -224,10 +224,7 @@ class RegisteredRunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Past 32 snapshots without parents, the highest run ever stands in, though it was discarded",
-            withExceptions = AssertionError.class)
-    void aDiscardedRunLandsAgainThoughManyBranchesHaveOutlivedTheirParent() {
+    void aDiscardedRunThatTheFileDoesNotShowIsNotCalledDone() {
         long first = lands(1, "main");
         for (int branch = 0; branch < 40; branch++) {
             table.newFastAppend().appendFile(file(table)).toBranch("b" + branch).commit();
@@ -239,9 +236,8 @@ class RegisteredRunsTest extends OnOneTable {
         expire(second);
         registerAgain();
 
-        Reply rerun = run(2, "main");
-        assertThat(rerun.status()).as(TestCatalog.text(rerun)).isEqualTo(200);
-        assertThat(rerun.headers()).containsEntry(Headers.REPLAYED, "false");
+        assertCannotTell(run(2, "main"));
+        lands(3, "main");
     }
 
     private long expiredRunOnAudit() {

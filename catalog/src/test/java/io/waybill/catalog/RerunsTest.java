@@ -4,6 +4,7 @@ import static io.waybill.catalog.Lake.file;
 import static io.waybill.catalog.TestCatalog.json;
 import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
@@ -47,9 +48,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A run that comes again without its key is answered "done" while its branch has it, and lands otherwise. */
+/** A run that comes again without its key is answered "done" while its branch has it, lands if it surely has not, and is refused in doubt. */
 class RerunsTest extends OnOneTable {
     private static final String MAIN = "main";
 
@@ -121,8 +121,12 @@ class RerunsTest extends OnOneTable {
 
         call(Operation.COMMIT_TABLE, """
                 {"requirements": [], "updates": [{"action": "remove-snapshot-ref", "ref-name": "main"}]}""");
-        lands(run(engine, 1));
-        lands(run(engine, 2));
+        if (engine == Engine.FLINK) {
+            lands(run(engine, 2));
+        } else {
+            assertCannotTell(run(engine, 2));
+        }
+        lands(run(engine, 3));
     }
 
     @ParameterizedTest
@@ -138,7 +142,7 @@ class RerunsTest extends OnOneTable {
         fresh().manageSnapshots().fastForwardBranch(MAIN, "second").commit();
 
         isDone(run(engine, 2), published);
-        assertThat(run(engine, 2, "absent").status()).isEqualTo(422);
+        assertCannotTell(run(engine, 2, "absent"));
     }
 
     @ParameterizedTest
@@ -213,7 +217,7 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void aForgottenRunThatLandsOnAnOlderBranchIsStillRefusedOnItsOwn() {
+    void aForgottenRunIsRefusedOnEveryBranch() {
         lands(run(Engine.SPARK, 1));
         lands(run(Engine.SPARK, 2, "a"));
         lands(run(Engine.SPARK, 3, "b"));
@@ -221,9 +225,8 @@ class RerunsTest extends OnOneTable {
         lands(run(Engine.WRITER, 3));
         expireHistory();
 
-        for (String branch : List.of("a", "b")) {
-            lands(run(Engine.WRITER, 2, branch));
-            assertThat(run(Engine.WRITER, 2).status()).isEqualTo(422);
+        for (String branch : List.of("a", "b", MAIN)) {
+            assertCannotTell(run(Engine.WRITER, 2, branch));
         }
     }
 
@@ -236,24 +239,22 @@ class RerunsTest extends OnOneTable {
         lands(run(Engine.WRITER, 3));
         expireHistory();
 
-        assertThat(run(Engine.WRITER, 2).status()).isEqualTo(422);
+        assertCannotTell(run(Engine.WRITER, 2));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
-    void runsFromTheFirstStorageFormatLandAgainAfterARollback(Engine engine) {
+    void runsFromTheFirstStorageFormatNeedNewNumbersAfterARollback(Engine engine) {
         List<Long> ids = LongStream.range(0, 4)
                 .mapToObj(number -> lands(run(engine, number)))
                 .toList();
         keepOnlyWhatTheFirstFormatDid(engine, 3, ids.getLast());
         isDone(run(engine, 3), ids.getLast());
-        assertThat(run(engine, 2).status()).isEqualTo(422);
+        assertCannotTell(run(engine, 2));
         fresh().manageSnapshots().rollbackTo(ids.getFirst()).commit();
 
-        assertThat(run(engine, 0).status()).isEqualTo(422);
-        lands(run(engine, 2));
-        lands(run(engine, 1));
-        lands(run(engine, 3));
+        LongStream.range(0, 4).forEach(number -> assertCannotTell(run(engine, number)));
+        lands(run(engine, 4));
     }
 
     @ParameterizedTest
@@ -265,7 +266,7 @@ class RerunsTest extends OnOneTable {
         if (rolledBack) {
             fresh().manageSnapshots().rollbackTo(first).commit();
             forget(1);
-            lands(run(engine, 2));
+            assertCannotTell(run(engine, 2));
         } else {
             expireHistory();
             isDone(run(engine, 2), second);
@@ -273,37 +274,32 @@ class RerunsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @CsvSource({"WRITER,false", "WRITER,true", "SPARK,false", "SPARK,true"})
-    void aRunThatTheFirstStorageFormatStagedIsNotRepeatedOncePublished(Engine engine, boolean beforeTheUpgrade) {
+    @EnumSource(names = {"WRITER", "SPARK"})
+    void aRunThatTheFirstStorageFormatStagedIsNotRepeatedOncePublished(Engine engine) {
         lands(run(engine, 6));
         long staged = lands(commit(prepare(engine, 7, null)));
         fresh().newAppend().appendFile(file(table)).commit();
-        Runnable publish = () -> fresh().manageSnapshots().cherrypick(staged).commit();
-        if (beforeTheUpgrade) {
-            publish.run();
-        }
+        fresh().manageSnapshots().cherrypick(staged).commit();
         keepOnlyWhatTheFirstFormatDid(engine, 7, staged);
-        if (!beforeTheUpgrade) {
-            publish.run();
-        }
 
-        assertThat(run(engine, 7).status()).isEqualTo(beforeTheUpgrade ? 422 : 200);
+        assertCannotTell(run(engine, 7));
         lands(run(engine, 8));
-        assertThat(run(engine, 7).status()).isEqualTo(beforeTheUpgrade ? 422 : 200);
+        assertCannotTell(run(engine, 7));
         assertThat(Lake.live(fresh(), MAIN)).hasSize(4);
     }
 
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
-    void aRunThatTheFirstStorageFormatStagedIsNotPublishedBesideItsRerun(Engine engine) {
+    void aRunThatTheFirstStorageFormatStagedIsNeitherMadeAgainNorPicked(Engine engine) {
         fresh().newAppend().appendFile(file(table)).commit();
         long staged = lands(commit(prepare(engine, 7, null)));
         keepOnlyWhatTheFirstFormatDid(engine, 7, staged);
-        lands(run(engine, 7));
+        fresh().newAppend().appendFile(file(table)).commit();
+        assertCannotTell(run(engine, 7));
 
         Prepared pick =
                 Prepared.of(fresh(), t -> t.manageSnapshots().cherrypick(staged).commit());
-        assertThat(commit(pick).status()).isEqualTo(422);
+        assertCannotTell(commit(pick));
     }
 
     @ParameterizedTest
@@ -316,19 +312,19 @@ class RerunsTest extends OnOneTable {
         fresh().newAppend().appendFile(file(table)).stageOnly().commit();
         long third = lands(run(engine, 3));
         keepOnlyWhatTheFirstFormatDid(engine, 3, third);
-        lands(run(engine, 1, "early"));
+        assertCannotTell(run(engine, 1, "early"));
 
-        assertThat(run(engine, 1).status()).isEqualTo(422);
+        assertCannotTell(run(engine, 1));
         lands(run(engine, 4));
         isDone(run(engine, 3), third);
         fresh().manageSnapshots().rollbackTo(second).commit();
-        assertThat(run(engine, 2).status()).isEqualTo(422);
-        lands(run(engine, 3));
+        assertCannotTell(run(engine, 2));
+        assertCannotTell(run(engine, 3));
     }
 
     @ParameterizedTest
     @CsvSource({"WRITER,0", "WRITER,30", "SPARK,0", "SPARK,30"})
-    void norOneThatExpiredBeforeARegister(Engine engine, int hoursBefore) {
+    void aRunFromTheFirstStorageFormatThatExpiredBeforeARegisterNeverLandsTwice(Engine engine, int hoursBefore) {
         lands(run(engine, 1));
         long second = lands(run(engine, 2));
         fresh().newAppend().appendFile(file(table)).commit();
@@ -338,13 +334,13 @@ class RerunsTest extends OnOneTable {
         registerAgain();
 
         isDone(run(engine, 2), second);
-        assertThat(run(engine, 1).status()).isEqualTo(422);
+        assertCannotTell(run(engine, 1));
         lands(run(engine, 3));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
-    void butOneThatIsRolledBackAfterTheRegisterLandsAgain(Engine engine) {
+    void aRunFromTheFirstStorageFormatIsNotDoneOnceItIsRolledBackAfterARegister(Engine engine) {
         lands(run(engine, 1));
         long second = lands(run(engine, 2));
         long third = lands(run(engine, 3));
@@ -353,12 +349,12 @@ class RerunsTest extends OnOneTable {
         registerAgain();
         fresh().manageSnapshots().rollbackTo(second).commit();
 
-        lands(run(engine, 3));
+        assertCannotTell(run(engine, 3));
     }
 
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
-    void forgottenRunsLandAgainAfterARollbackToAnOldTag(Engine engine) {
+    void forgottenRunsNeedNewNumbersAfterARollbackToAnOldTag(Engine engine) {
         for (int number = 1; number <= 9; number++) {
             lands(run(engine, number));
             if (number % 3 == 0) {
@@ -372,12 +368,8 @@ class RerunsTest extends OnOneTable {
                 .setCurrentSnapshot(t.snapshot("after3").snapshotId())
                 .commit());
 
-        assertThat(run(engine, 3).status()).isEqualTo(422);
-        lands(run(engine, 4));
+        LongStream.rangeClosed(1, 9).forEach(number -> assertCannotTell(run(engine, number)));
         lands(run(engine, 10));
-        expireHistory();
-        assertThat(run(engine, 4).status()).isEqualTo(422);
-        LongStream.rangeClosed(5, 9).forEach(number -> lands(run(engine, number)));
     }
 
     @ParameterizedTest
@@ -394,11 +386,8 @@ class RerunsTest extends OnOneTable {
         IntStream.range(0, 20).forEach(i -> lands(run(Engine.WRITER, 3 + i, "b" + i)));
         expireHistory();
 
-        assertThat(run(Engine.WRITER, 1).status()).isEqualTo(422);
-        assertThat(run(Engine.WRITER, 2).status()).isEqualTo(422);
-        replaceTable(Map.of());
-        lands(run(Engine.WRITER, 1));
-        lands(run(Engine.WRITER, 2));
+        assertCannotTell(run(Engine.WRITER, 1));
+        assertCannotTell(run(Engine.WRITER, 2));
     }
 
     @ParameterizedTest
@@ -435,7 +424,7 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void norOneToMainAndOneToABranchThatItStartsFromThere() {
+    void oneRequestCannotPublishARunToMainAndToABranchThatItStartsFromThere() {
         long staged = land(prepare(Engine.WRITER, 1, null)).snapshot().snapshotId();
         long twin = land(prepare(Engine.WRITER, 1, null)).snapshot().snapshotId();
         fresh().newAppend().appendFile(file(table)).commit();
@@ -537,14 +526,13 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void aSkippedNumberIsRefusedOnlyWhileTheBranchHasAHigherOne() {
+    void aSkippedNumberIsRefusedOnlyWhileTheBranchHasItsWritersHighest() {
         long first = lands(run(Engine.WRITER, 100));
         lands(run(Engine.WRITER, 200));
         lands(run(Engine.WRITER, 300));
-        assertThat(run(Engine.WRITER, 150).status()).isEqualTo(422);
+        assertCannotTell(run(Engine.WRITER, 150));
         fresh().manageSnapshots().rollbackTo(first).commit();
 
-        assertThat(run(Engine.WRITER, 50).status()).isEqualTo(422);
         lands(run(Engine.WRITER, 150));
     }
 
@@ -559,7 +547,8 @@ class RerunsTest extends OnOneTable {
         isDone(runAs("bo", Engine.SPARK, 1), epoch);
 
         registerAgain();
-        isDone(runAs("cy", Engine.WRITER, 2), second);
+        isDone(runAs("ana", Engine.WRITER, 2), second);
+        lands(runAs("cy", Engine.WRITER, 2));
     }
 
     @Test
@@ -679,18 +668,22 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void aRequestThatRollsBackPastARunMayMakeItAgain() {
+    void aRequestThatRollsBackPastARunNeverMakesItAgain() {
         long first = lands(run(Engine.WRITER, 1));
-        lands(run(Engine.WRITER, 2));
+        long second = lands(run(Engine.WRITER, 2));
         Prepared redo = Prepared.of(
                         fresh(), t -> t.manageSnapshots().rollbackTo(first).commit())
                 .then(t -> append(t, Engine.WRITER, 2, MAIN));
 
-        lands(commit(redo));
+        assertThat(commit(redo).status()).isEqualTo(422);
+        assertThat(fresh().currentSnapshot().snapshotId()).isEqualTo(second);
+
+        fresh().manageSnapshots().rollbackTo(first).commit();
+        lands(run(Engine.WRITER, 2));
     }
 
     @Test
-    void butTheRerunOfARunThatRolledBackDiscardsNothing() {
+    void theRerunOfARunThatRolledBackDiscardsNothing() {
         long good = lands(run(Engine.WRITER, 1));
         lands(run(Engine.WRITER, 2));
         Supplier<Prepared> repair = () -> Prepared.of(
@@ -705,8 +698,7 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("An idle rollback is not sent, so the rerun looks like a deliberate redo and lands again")
-    void norDoesThatOfAStockWriterWhoseRollbackWasIdle() {
+    void theRerunOfAStockWriterWhoseRollbackWasIdleDiscardsNothing() {
         long good = lands(run(Engine.WRITER, 1));
         Supplier<Transaction> repair = () -> {
             Transaction it = fresh().newTransaction();
@@ -717,13 +709,13 @@ class RerunsTest extends OnOneTable {
         repair.get().commitTransaction();
         long later = lands(run(Engine.WRITER, 3));
 
-        repair.get().commitTransaction();
+        assertThatThrownBy(repair.get()::commitTransaction).hasMessageContaining("Nothing was changed");
 
         assertThat(SnapshotUtil.currentAncestorIds(fresh())).contains(later);
     }
 
     @Test
-    void norDoesThatOfARunThatRolledBackThroughItsOwnBranch() {
+    void theRerunOfARunThatRolledBackThroughItsOwnBranchDiscardsNothing() {
         long good = lands(run(Engine.WRITER, 1));
         lands(run(Engine.WRITER, 2));
         Supplier<Prepared> repair = () -> Prepared.of(
@@ -744,7 +736,7 @@ class RerunsTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {"two snapshots", "one that names no run", "a cherry-pick"})
-    void norIfMainGetsTheRunThrough(String how) {
+    void theRerunOfARunThatRolledBackDiscardsNothingIfMainGetsItThrough(String how) {
         long good = lands(run(Engine.WRITER, 1));
         lands(run(Engine.WRITER, 2));
         Supplier<Prepared> repair = () -> Prepared.of(fresh(), t -> {
@@ -795,13 +787,15 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void aRunThatWasRolledBackLandsAgainThoughABranchThatItMovesStillEndsInIt() {
+    void aRunThatWasRolledBackLandsAgainOnceNoBranchThatItMovesHasIt() {
         long good = lands(run(Engine.WRITER, 1));
         Supplier<Prepared> load = () -> prepare(Engine.WRITER, 2, MAIN)
                 .then(t -> t.manageSnapshots().replaceBranch("loaded", MAIN).commit());
         lands(commit(load.get()));
         fresh().manageSnapshots().rollbackTo(good).commit();
 
+        assertCannotTell(commit(load.get()));
+        fresh().manageSnapshots().replaceBranch("loaded", good).commit();
         long again = lands(commit(load.get()));
 
         isDone(commit(load.get()), again);
@@ -809,7 +803,7 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void aPublishedRunThatWasRolledBackLandsAgainThroughItsAuditBranch() {
+    void aPublishedRunThatWasRolledBackLandsAgainOnceItsAuditBranchHasLostItToo() {
         lands(run(Engine.WRITER, 1));
         fresh().manageSnapshots().createBranch("audit").commit();
         long good = lands(run(Engine.WRITER, 2));
@@ -821,6 +815,8 @@ class RerunsTest extends OnOneTable {
         lands(commit(publish.get()));
         fresh().manageSnapshots().rollbackTo(good).commit();
 
+        assertCannotTell(commit(publish.get()));
+        fresh().manageSnapshots().replaceBranch("audit", good).commit();
         lands(commit(publish.get()));
     }
 
@@ -833,16 +829,14 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its branch starts behind main's head, which looks like a rollback that the first run did not make",
-            withExceptions = AssertionError.class)
-    void alsoIfACommitLandsBetweenItsLoadAndItsRequest() {
+    void theRerunOfARunThatDroppedItsBranchDiscardsNoCommitThatLandsAfterItsLoad() {
         lands(run(Engine.WRITER, 1));
         long published = lands(commit(publishThroughABranch()));
         Prepared rerun = publishThroughABranch();
-        lands(call(Operation.APPEND, appendOf(file(table))));
+        long later = lands(call(Operation.APPEND, appendOf(file(table))));
 
-        isDone(commit(rerun), published);
+        assertThat(text(commit(rerun))).contains("AlreadyCommittedException", "" + published);
+        assertThat(fresh().currentSnapshot().snapshotId()).isEqualTo(later);
     }
 
     private Prepared publishThroughABranch() {
@@ -856,7 +850,7 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
-    void butNotOneThatStartsItsBranchFurtherBack() {
+    void aRerunThatStartsItsBranchFurtherBackIsNotDone() {
         LongFunction<Prepared> publishFrom = start -> Prepared.of(
                         fresh(),
                         t -> t.manageSnapshots().createBranch("work", start).commit())
@@ -1159,7 +1153,8 @@ class RerunsTest extends OnOneTable {
         long id = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
         Lineage.Landed last = new Lineage(id, new Overlay(catalog.ledger.rows(), List.of())).landed(snapshotId);
         List<Edit> edits = new ArrayList<>();
-        for (RowKind kind : List.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.LATEST_RUNS)) {
+        for (RowKind kind :
+                List.of(RowKind.ORIGIN, RowKind.LINE, RowKind.RUN, RowKind.HIGHEST_RUN, RowKind.RUN_HORIZON)) {
             edits.add(new Edit.DeleteRange(kind.of(id).pack(), kind.of(id).packEnd()));
         }
         Packer writer = last.receipt().write(new Packer().number(number));

@@ -3,7 +3,10 @@ package io.waybill.client;
 import org.apache.iceberg.exceptions.RESTException;
 import org.jspecify.annotations.Nullable;
 
-/** A commit was refused because some of its files are in the table already. They must not be deleted. */
+/**
+ * A commit was refused because an earlier run of it, or some of its files, are known to have landed. That run may have
+ * asked for less. Its files must not be deleted. A doubt is a {@link CannotTellException} instead.
+ */
 public final class AlreadyCommittedException extends RESTException {
     private final @Nullable Outcome original;
 

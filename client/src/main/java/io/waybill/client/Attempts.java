@@ -58,12 +58,13 @@ final class Attempts {
     /**
      * A transaction on no table, which the catalog refuses. The refusal takes the key from any request on its way.
      *
-     * @param duplicate whether the key is to say from now on that its files may be live
+     * @param refusal what the key is to say from now on. A node of an earlier release knows only whether it keeps files
      */
-    Call withdrawal(boolean duplicate) {
+    Call withdrawal(Outcome.Kind refusal) {
         return Call.post(
                 ResourcePaths.forCatalogProperties(Map.of()).commitTransaction(),
-                "{\"table-changes\":[],\"holder\":\"%s\",\"already-committed\":%s}".formatted(holder, duplicate),
+                "{\"table-changes\":[],\"holder\":\"%s\",\"already-committed\":%s,\"cannot-tell\":%s}"
+                        .formatted(holder, refusal != Outcome.Kind.REFUSED, refusal == Outcome.Kind.CANNOT_TELL),
                 null);
     }
 

@@ -297,7 +297,12 @@ public final class Commit {
         if (intent.isOneWholeStep() && !questions.isEmpty()) {
             return described(questions.get(0), intent);
         }
-        return attempts.withdrawal(intent.findsStagedRun() || findsRun(sender, questions));
+        return attempts.withdrawal(withStagedRun(ask(sender, questions).kind(), intent));
+    }
+
+    /** A staged snapshot may be the run, though its summary does not say whose it is. */
+    private static Outcome.Kind withStagedRun(Outcome.Kind found, Intent intent) {
+        return found == Outcome.Kind.REFUSED && intent.findsStagedRun() ? Outcome.Kind.CANNOT_TELL : found;
     }
 
     /** For a change that has nothing to send. It is done only if it is a rerun, which may have written to any ref. */
@@ -305,19 +310,35 @@ public final class Commit {
         List<Call> questions = table.refNames().stream()
                 .map(ref -> WriterRun.question(table, ref, summary, List.of(), attempts.holder()))
                 .toList();
-        if (!findsRun(table.sender, questions)) {
+        Outcome found = ask(table.sender, questions);
+        if (found.kind() == Outcome.Kind.CANNOT_TELL) {
+            throw new CannotTellException(String.valueOf(found.message()));
+        }
+        if (found.kind() == Outcome.Kind.REFUSED) {
             requireRoomForWriter(List.of());
         }
     }
 
-    private static boolean findsRun(Sender sender, List<Call> questions) {
-        return questions.stream()
-                .map(question -> create().attempts.settle(sender, question))
-                .anyMatch(answer -> answer.kind() != Outcome.Kind.REFUSED);
+    /**
+     * Asks for an earlier run, each question under a key of its own. Returns how the commit is to be refused: as a
+     * duplicate if an answer shows the run, as "cannot tell" if one is in doubt, and plainly if all deny it.
+     */
+    private static Outcome ask(Sender sender, List<Call> questions) {
+        Outcome found = new Outcome(Outcome.Kind.REFUSED, null, null, null);
+        for (Call question : questions) {
+            Outcome answer = create().attempts.settle(sender, question);
+            if (answer.isCommitted() || answer.kind() == Outcome.Kind.DUPLICATE) {
+                return new Outcome(Outcome.Kind.DUPLICATE, null, null, answer.message());
+            }
+            if (answer.kind() != Outcome.Kind.REFUSED) {
+                found = new Outcome(Outcome.Kind.CANNOT_TELL, null, null, answer.message());
+            }
+        }
+        return found;
     }
 
     private Outcome withdraw(Sender sender) {
-        return attempts.settle(sender, attempts.withdrawal(false));
+        return attempts.settle(sender, attempts.withdrawal(Outcome.Kind.REFUSED));
     }
 
     /** For a failure that lets no files be deleted, and so may stand if the catalog cannot be asked. */
@@ -328,7 +349,10 @@ public final class Commit {
             boolean mayClash = failure instanceof IllegalArgumentException && intent.isTransaction();
             return hasLanded()
                     || landedEarlier(sender)
-                    || (mayClash && findsRun(sender, intent.questionsOfRun(attempts.holder())));
+                    || (mayClash
+                            && ask(sender, intent.questionsOfRun(attempts.holder()))
+                                            .kind()
+                                    == Outcome.Kind.DUPLICATE);
         } catch (RuntimeException e) {
             failure.addSuppressed(e);
             return false;

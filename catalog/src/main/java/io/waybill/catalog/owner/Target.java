@@ -124,8 +124,7 @@ final class Target {
 
     /** A replay or a reason would show a table to which the principal may have no grant. */
     private static Refusal mayHaveLandedElsewhere() {
-        return Refusal.alreadyCommitted(
-                "The commit may have landed already, in a table that has another name now", null);
+        return Refusal.cannotTell("The commit may have landed already, in a table that has another name now");
     }
 
     /** Whether its UUID is that of a table which has not lately had its name, and so may never have been under its grant. */
@@ -241,9 +240,6 @@ final class Target {
             draft.findOriginalsBy(uuid -> originals(uuid, transaction.uncheckedRows()));
         }
         change().applyTo(draft, uploads);
-        if (creates() && repeats.snapshots() == 0 && draft.lastSerial() > 0) {
-            draft.originals().forEach(original -> RegisteredRuns.inherit(draft, original, transaction.uncheckedRows()));
-        }
         if (caller.key() == null) {
             repeats.requireNoResend(draft);
         }

@@ -127,7 +127,10 @@ public final class TableWrites {
                 Refusal.ifInvalid(() -> JsonUtil.getObjectList("table-changes", body, TableWrites::parseCommit));
         if (updates.isEmpty() && flag(body, "already-committed")) {
             // An empty transaction withdraws its key. This one also tells the key's other holders to keep their files.
-            throw Refusal.alreadyCommitted("The commit was withdrawn, because an earlier run of it has landed", null);
+            throw flag(body, "cannot-tell")
+                    ? Refusal.cannotTell("The commit was withdrawn, and an earlier run of it may have landed")
+                    : Refusal.alreadyCommitted(
+                            "The commit was withdrawn, because an earlier run of it has landed", null);
         }
         requireTransaction(updates.stream().map(UpdateTableRequest::identifier).toList());
         Insistence.Doubts doubts = insistence.doubts();

@@ -24,6 +24,7 @@ import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +114,8 @@ final class Deleter {
                             table.definition().territory().directories().stream(),
                             Footprint.directories(ledger.rows(), tableId).stream())
                     .forEach(directory -> Homes.keep(transaction, directory));
+            transaction.edit(RunHandover.keep(
+                    ledger.rows(), tableId, table.definition().metadata().uuid()));
         }
         transaction.delete(Uuids.key(table.definition().metadata().uuid(), tableId));
         transaction.delete(dropped.key());

@@ -4,6 +4,7 @@ import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.client.AlreadyCommittedException;
+import io.waybill.client.CannotTellException;
 import io.waybill.client.Commit;
 import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
@@ -27,18 +28,18 @@ class RunsElsewhereTest extends OnACluster {
     }
 
     @Test
-    void aRunThatIsOnlyStaged() {
+    void aRerunKeepsItsFilesIfItsRunMayBeStaged() {
         run(it -> {
             it.manageSnapshots().rollbackTo(filled).commit();
             it.newAppend().appendFile(file(observed)).stageOnly().commit();
         });
 
         assertThatThrownBy(() -> run(it -> it.manageSnapshots().rollbackTo(emptied)))
-                .isInstanceOf(AlreadyCommittedException.class);
+                .isInstanceOf(CannotTellException.class);
     }
 
     @Test
-    void aRunWhoseFirstBranchWasReset() {
+    void aRerunKeepsItsFilesThoughItsRunsFirstBranchWasReset() {
         observed.manageSnapshots().createBranch("inbox", filled).commit();
         Consumer<Transaction> job = it -> {
             it.newDelete()

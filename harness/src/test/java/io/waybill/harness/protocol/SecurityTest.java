@@ -540,7 +540,7 @@ class SecurityTest {
         admin.renameTable(name, TableIdentifier.of("private", team));
 
         Answer resent = rest.keyed(Rest.newKey()).post(path, landed.body());
-        assertThat(resent.error()).isEqualTo("422 AlreadyCommittedException");
+        assertThat(resent.error()).isEqualTo("422 CannotTellException");
         assertThat(rest.post(path, """
                 {"requirements": [{"type": "assert-create"}], "updates": [
                   {"action": "assign-uuid", "uuid": "%s"}, {"action": "set-location", "location": "%s"},

@@ -66,9 +66,9 @@ public final class Ancestry {
         return line != null && line.end == place.serial;
     }
 
-    /** Whether the history of the snapshot at a place has a {@linkplain Answer#UNKNOWN hole}. */
-    boolean hasHoleBehind(Place place) {
-        return backTo(new Point(Receipt.NO_SNAPSHOT, place), 0, 0) != null;
+    /** Whether a snapshot's history has a {@linkplain Answer#UNKNOWN hole}. */
+    boolean hasHoleBehind(@Nullable Long headId) {
+        return backTo(headId, 0) != null;
     }
 
     /** Whether the table's first snapshot, if it has had one, landed in the first storage format. */

@@ -23,9 +23,8 @@ final class MissingParents {
 
     static void requireNone(Lineage table, long snapshotId) {
         if (table.rows().get(key(table, snapshotId)) != null) {
-            throw Refusal.alreadyCommitted(
-                    "The table has had a snapshot " + snapshotId + ", which others may still name as their parent",
-                    null);
+            throw Refusal.cannotTell(
+                    "The table has had a snapshot " + snapshotId + ", which others may still name as their parent");
         }
     }
 

@@ -17,18 +17,16 @@ import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
-/** Where a table's branches and tags are in its history, for one expiry. */
+/** Where a table's branches are in its history, for one expiry. */
 final class RefHeads {
     private final Ancestry ancestry;
     private final Collection<SnapshotRef> refs;
     private final Supplier<Descent> ofBranches;
-    private final Supplier<Descent> ofAllRefs;
 
     RefHeads(Ancestry ancestry, Collection<SnapshotRef> refs) {
         this.ancestry = ancestry;
         this.refs = refs;
         this.ofBranches = Suppliers.memoize(() -> new Descent(refs.stream().filter(SnapshotRef::isBranch)));
-        this.ofAllRefs = Suppliers.memoize(() -> new Descent(refs.stream()));
     }
 
     boolean anyBranchHas(Place place) {
@@ -36,11 +34,6 @@ final class RefHeads {
                 ? ofBranches.get().endsOn(place.line()).ceiling(place.serial()) != null
                 : refs.stream()
                         .anyMatch(ref -> ref.isBranch() && ancestry.contains(ref.snapshotId(), place) == Answer.YES);
-    }
-
-    /** For each ref that has some of a line, the serial of the last snapshot that it has there. */
-    NavigableSet<Long> endsOn(long line) {
-        return ofAllRefs.get().endsOn(line);
     }
 
     /** One walk back from some refs, newest line first and no further than is asked, so each fork is read once. */

@@ -39,11 +39,11 @@ public enum RowKind {
     LINE('e'),
     /** By {@link Run}: where it landed. A row while its snapshot is kept, then a note. */
     RUN('n'),
-    /** By writer or stream: the landings that are kept for good. */
-    LATEST_RUNS('y'),
-    /** By writer or query: what is left of runs that have no record. */
-    FORGOTTEN_RUNS('j'),
-    /** Only read. By writer name: its last sequence number in the first storage format. Earlier ones are notes. */
+    /** By writer or query: where its highest number landed. */
+    HIGHEST_RUN('y'),
+    /** By writer, query or sink: the highest number that may have landed without a record. See {@link Runs}. */
+    RUN_HORIZON('j'),
+    /** Only read. By writer name: its last sequence number in the first storage format. */
     WRITER('w'),
     /** That the runs which the first storage format registered have been given records. */
     RUNS_RECOVERED('W'),

@@ -19,6 +19,9 @@ public record Run(Kind kind, String principal, String name, long number) {
         FLINK
     }
 
+    /** The NUL keeps it apart from the names that writers choose. */
+    private static final String PART = "\0 (in part)";
+
     static Run read(Unpacker in) {
         return readSeries(in).numbered(in.number());
     }
@@ -49,9 +52,23 @@ public record Run(Kind kind, String principal, String name, long number) {
         return new Run(kind, other, name, number);
     }
 
+    /**
+     * The run under which the beginning of a writer's run of several snapshots is recorded. The run itself is recorded
+     * only for its last snapshot, so a rollback into it leaves a branch with this one alone.
+     */
+    public Run part() {
+        return new Run(kind, principal, name + PART, number);
+    }
+
+    public boolean isPart() {
+        return name.endsWith(PART);
+    }
+
     public String describe() {
         return switch (kind) {
-            case WRITER -> "Sequence %d of writer %s".formatted(number, name);
+            case WRITER ->
+                "%s %d of writer %s"
+                        .formatted(isPart() ? "A part of sequence" : "Sequence", number, name.replace(PART, ""));
             case SPARK -> "Epoch %d of Spark query %s".formatted(number, name);
             case FLINK -> "This checkpoint of Flink sink " + name;
         };

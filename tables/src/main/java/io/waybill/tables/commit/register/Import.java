@@ -11,7 +11,6 @@ import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.FileGuard;
-import io.waybill.tables.commit.runs.HalfRuns;
 import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Locations;
@@ -25,7 +24,7 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
-import io.waybill.tables.state.Run;
+import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -100,7 +99,8 @@ public final class Import implements Change {
             draft.startAt(differs ? last + 1 : Math.max(last, 1));
         }
         draft.define(metadata, warehouse);
-        addSnapshots(draft, read);
+        List<Lineage> originals = snapshots.isEmpty() ? List.of() : draft.originals();
+        addSnapshots(draft, read, originals);
         if (file != null) {
             history(draft).enter(draft);
             read.directories().forEach(draft::restOn);
@@ -128,6 +128,7 @@ public final class Import implements Change {
                     ListKind.PARTITION_STATISTICS, stats.snapshotId(), PartitionStatisticsFileParser.toJson(stats));
         }
         broken.applyTo(draft, uploads);
+        originals.forEach(original -> RunHandover.takeReceipts(draft.lineage(), original));
         if (file != null && differs) {
             draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));
         } else if (file != null) {
@@ -135,25 +136,23 @@ public final class Import implements Change {
         }
     }
 
-    /** Adds the snapshots, and gives the guards what they show. They do not show whose a writer's name was. */
-    private void addSnapshots(Draft draft, ImportedFiles read) {
+    /** Adds the snapshots, and gives the guards what they and the tables with the same UUID show. */
+    private void addSnapshots(Draft draft, ImportedFiles read, List<Lineage> originals) {
         Lineage table = draft.lineage();
         Map<Long, String> branches = branches();
-        HalfRuns halves = new HalfRuns(snapshots.stream());
-        List<Lineage> originals = snapshots.isEmpty() ? List.of() : draft.originals();
+        RegisteredRuns runs = new RegisteredRuns(snapshots, metadata.lastSequenceNumber(), originals);
+        if (runs.hasGaps()) {
+            RunHandover.takeHorizons(table, metadata.uuid(), originals, id -> metadata.snapshot(id) != null);
+        }
         read.samples().forEach(file -> Footprint.addFile(draft, file));
         for (SnapshotInfo snapshot : snapshots) {
             long id = snapshot.id();
             draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()));
             Footprint.adopt(table.rows(), draft.tableId(), snapshot.manifestList());
             FileGuard.note(draft, snapshot, read.addedBy(id), read.removedBy(id));
-            List<Run> runs = halves
-                    .completedBy(id, Repeats.runsOf(table, snapshot.summary(), () -> read.ofFlinkCommit(id), ""))
-                    .stream()
-                    .filter(run -> originals.stream().noneMatch(it -> RegisteredRuns.isAHalfIn(it, id, run)))
-                    .toList();
+            Origin origin = runs.originOf(table, snapshot, branches.get(id), () -> read.ofFlinkCommit(id));
             long at = Math.clamp(snapshot.timestampMillis(), 0, draft.nowMillis());
-            Repeats.record(table, id, snapshot.summary(), new Origin(branches.get(id), List.of(), runs), at);
+            Repeats.record(table, id, snapshot.summary(), origin, at);
         }
     }
 

@@ -2,11 +2,8 @@ package io.waybill.tables.commit.runs;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.waybill.ledger.Rows;
-import io.waybill.tables.commit.register.Import;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
-import io.waybill.tables.state.InheritedRuns;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Origin;
@@ -15,103 +12,83 @@ import io.waybill.tables.state.Run;
 import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
 
-/** The runs of a registered table that {@link Import} has not recorded. */
+/**
+ * Finds the runs of the snapshots in a metadata file that is being registered.
+ *
+ * <p>If the catalog still has the table that took a snapshot, that table's records say which runs it completed, and
+ * whose they were. Otherwise its summary does, and the runs are anyone's. A summary does not say whether a writer's run
+ * went on in another snapshot, so the run counts as whole only if the file shows what landed next, and else as a
+ * {@linkplain Run#part part}.
+ */
 public final class RegisteredRuns {
-    private static final int MAX_RUNS_PER_SERIES = 1000;
+    private static final int MAX_RECOVERED_PER_SERIES = 1000;
 
-    private RegisteredRuns() {}
+    private final List<Lineage> originals;
+    private final long lastSequenceNumber;
+    private final Map<Long, SnapshotInfo> byId = new HashMap<>();
+    private final Set<Long> sequenceNumbers = new HashSet<>();
 
-    /** A metadata file has no trace of expired runs, but the table that wrote it has, until it is erased. */
-    public static void inherit(Draft registered, Lineage original, Rows rows) {
-        Lineage table = registered.lineage();
-        List<Long> snapshots = new ArrayList<>();
-        List<Long> starts = new ArrayList<>();
-        registered.list(ListKind.SNAPSHOTS).stream().map(SnapshotInfo::of).forEach(snapshot -> {
-            snapshots.add(snapshot.id());
-            if (snapshot.parentId() != null && !table.retains(snapshot.parentId())) {
-                starts.add(snapshot.id());
+    /** The snapshots with a child that names the same writer's run. */
+    private final Set<Long> continued = new HashSet<>();
+
+    /** @param originals the tables with the same UUID */
+    public RegisteredRuns(List<SnapshotInfo> snapshots, long lastSequenceNumber, List<Lineage> originals) {
+        this.originals = originals;
+        this.lastSequenceNumber = lastSequenceNumber;
+        for (SnapshotInfo snapshot : snapshots) {
+            byId.put(snapshot.id(), snapshot);
+            sequenceNumbers.add(snapshot.sequenceNumber());
+        }
+        for (SnapshotInfo snapshot : snapshots) {
+            SnapshotInfo parent = byId.get(snapshot.parentId());
+            Run named = writersRun(snapshot);
+            if (parent != null && named != null && named.equals(writersRun(parent))) {
+                continued.add(parent.id());
             }
-            if (Repeats.sourceIdIn(snapshot.summary()) != null || passedForAHalf(table, snapshot)) {
-                inheritOrigin(table, original, snapshot.id());
-            }
-            inheritOwners(table, original, snapshot.id());
-        });
-        if (!starts.isEmpty()) {
-            InheritedRuns runs = new InheritedRuns(table, original);
-            runs.take(branchesFirst(starts.reversed(), table), rows);
-            snapshots.forEach(runs::heedOtherLandings);
         }
     }
 
-    /** Reruns go to main and the other branches, and seldom to what only a tag has. */
-    private static List<Long> branchesFirst(List<Long> snapshots, Lineage table) {
-        return snapshots.stream()
-                .sorted(Comparator.comparing(
-                        id -> Origin.of(table, id).branch(),
-                        Comparator.nullsLast(Comparator.comparing(branch -> !SnapshotRef.MAIN_BRANCH.equals(branch)))))
-                .toList();
+    /** Whether the file lacks a snapshot that another descends from or was picked from, and so may hide runs. */
+    public boolean hasGaps() {
+        return byId.values().stream()
+                .anyMatch(snapshot -> lacks(snapshot.parentId()) || lacks(Repeats.sourceIdIn(snapshot.summary())));
     }
 
-    /** A metadata file does not show that a snapshot's run went on in a child that has expired, but its table does. */
-    public static boolean isAHalfIn(Lineage original, long snapshotId, Run run) {
-        if (run.kind() != Run.Kind.WRITER
-                || Origin.of(original, snapshotId).runs().stream()
-                        .anyMatch(it -> it.of("").equals(run.of("")))) {
-            return false;
+    /** @param flinkFiles the files that the snapshot adds, if it is a Flink commit */
+    public Origin originOf(
+            Lineage table, SnapshotInfo snapshot, @Nullable String branch, Supplier<List<String>> flinkFiles) {
+        Origin known = recordedOrigin(snapshot.id());
+        Set<Run> runs = new LinkedHashSet<>(Repeats.runsOf(table, snapshot.summary(), flinkFiles, ""));
+        Run named = writersRun(snapshot);
+        if (named != null && (known != null || !endsItsRun(snapshot))) {
+            runs.remove(named);
         }
-        SnapshotInfo theirs = original.snapshot(snapshotId);
-        return theirs != null
-                && run.equals(WriterSequence.runIn(theirs.summary(), ""))
-                && !original.ancestry().predatesLines(snapshotId);
-    }
-
-    private static boolean passedForAHalf(Lineage table, SnapshotInfo snapshot) {
-        Run named = WriterSequence.runIn(snapshot.summary(), "");
-        return named != null && !Origin.of(table, snapshot.id()).runs().contains(named);
+        if (known != null) {
+            runs.addAll(known.runs());
+        }
+        if (named != null
+                && runs.stream().map(run -> run.of("")).noneMatch(Set.of(named, named.part())::contains)
+                && beginsAPart(snapshot)) {
+            runs.add(named.part());
+        }
+        return new Origin(branch, known == null ? List.of() : known.extras(), List.copyOf(runs));
     }
 
     /**
-     * A cherry-pick names only its source, which may have expired. And a run that a child names too may have been whole,
-     * if the child was another branch's or another principal's.
+     * Gives records to the runs that the first storage format registered, once for each table. Those snapshots are the
+     * table's oldest, and share a version.
      */
-    private static void inheritOrigin(Lineage table, Lineage original, long id) {
-        Origin ours = Origin.of(table, id);
-        Origin theirs = Origin.of(original, id);
-        List<Run> missing = theirs.runs().stream()
-                .filter(run -> !ours.runs().contains(run) && !ours.runs().contains(run.of("")))
-                .toList();
-        if (!missing.isEmpty()) {
-            List<Long> extras = Stream.concat(ours.extras().stream(), theirs.extras().stream())
-                    .distinct()
-                    .toList();
-            List<Run> all =
-                    Stream.concat(ours.runs().stream(), missing.stream()).toList();
-            new Origin(ours.branch(), extras, all).record(table, id);
-            missing.forEach(run -> new Runs(table).record(run, id));
-        }
-    }
-
-    /** A registered run is recorded as anyone's. Its cherry-pick must also be judged by its own principal's later runs. */
-    private static void inheritOwners(Lineage table, Lineage original, long id) {
-        Origin ours = Origin.of(table, id);
-        if (ours.runs().isEmpty()) {
-            return;
-        }
-        Stream<Run> owned = Origin.of(original, id).runs().stream()
-                .filter(run -> ours.runs().contains(run.of("")));
-        List<Run> all = Stream.concat(ours.runs().stream(), owned).distinct().toList();
-        if (!all.equals(ours.runs())) {
-            new Origin(ours.branch(), ours.extras(), all).record(table, id);
-        }
-    }
-
-    /** The first storage format recorded none. Its registered snapshots are the table's oldest, and share a version. */
     public static void recover(Draft draft) {
         Lineage table = draft.lineage();
         byte[] done = RowKind.RUNS_RECOVERED.of(table.tableId()).pack();
@@ -124,19 +101,20 @@ public final class RegisteredRuns {
         Runs runs = new Runs(table);
         Multiset<Run> series = HashMultiset.create();
         List<Map.Entry<Long, List<Run>>> unrecorded = new ArrayList<>();
-        List<Entry> oldest = oldest(draft);
-        HalfRuns halves = new HalfRuns(oldest.stream().map(SnapshotInfo::of));
-        for (Entry entry : oldest.reversed()) {
-            if (!Origin.of(table, entry.snapshotId()).runs().isEmpty()) {
+        List<SnapshotInfo> oldest = oldest(draft);
+        long last =
+                oldest.stream().mapToLong(SnapshotInfo::sequenceNumber).max().orElse(0);
+        RegisteredRuns registered = new RegisteredRuns(oldest, last, List.of());
+        for (SnapshotInfo snapshot : oldest.reversed()) {
+            if (!Origin.of(table, snapshot.id()).runs().isEmpty()) {
                 return; // A later format has added these.
             }
-            List<Run> named = Repeats.runsOf(table, SnapshotInfo.of(entry).summary(), List::of, "");
-            List<Run> own = halves.completedBy(entry.snapshotId(), named).stream()
-                    .filter(run -> !runs.knowsSeriesOf(run) && series.count(run.numbered(0)) < MAX_RUNS_PER_SERIES)
+            List<Run> own = registered.originOf(table, snapshot, null, List::of).runs().stream()
+                    .filter(run -> !runs.knowsSeriesOf(run) && series.count(run.numbered(0)) < MAX_RECOVERED_PER_SERIES)
                     .toList();
             own.forEach(run -> series.add(run.numbered(0)));
             if (!own.isEmpty()) {
-                unrecorded.add(Map.entry(entry.snapshotId(), own));
+                unrecorded.add(Map.entry(snapshot.id(), own));
             }
         }
         for (var snapshot : unrecorded.reversed()) {
@@ -145,12 +123,50 @@ public final class RegisteredRuns {
         }
     }
 
-    private static List<Entry> oldest(Draft draft) {
-        return draft.list(ListKind.SNAPSHOTS).stream()
-                .findFirst()
-                .map(first -> draft.list(ListKind.SNAPSHOTS).stream()
+    /** Null if no original knows the snapshot, or if it landed in the first storage format, which recorded no origins. */
+    private @Nullable Origin recordedOrigin(long snapshotId) {
+        for (Lineage original : originals) {
+            Origin origin = Origin.of(original, snapshotId);
+            if (original.landed(snapshotId) != null
+                    && (!origin.runs().isEmpty() || !original.ancestry().predatesLines(snapshotId))) {
+                return origin;
+            }
+        }
+        return null;
+    }
+
+    /** The snapshots of one commit have consecutive sequence numbers. Format version 1 has none to go by. */
+    private boolean endsItsRun(SnapshotInfo snapshot) {
+        long number = snapshot.sequenceNumber();
+        return !continued.contains(snapshot.id())
+                && number > 0
+                && (number == lastSequenceNumber || sequenceNumbers.contains(number + 1));
+    }
+
+    /** One snapshot stands for all of a run's parts: the first that does more than delete, or else the last. */
+    private boolean beginsAPart(SnapshotInfo snapshot) {
+        SnapshotInfo parent = byId.get(snapshot.parentId());
+        boolean followsAPart = parent != null
+                && Objects.equals(writersRun(parent), writersRun(snapshot))
+                && !WriterSequence.onlyDeletes(parent.summary());
+        return !followsAPart && !(WriterSequence.onlyDeletes(snapshot.summary()) && continued.contains(snapshot.id()));
+    }
+
+    private boolean lacks(@Nullable Long snapshotId) {
+        return snapshotId != null && !byId.containsKey(snapshotId);
+    }
+
+    private static @Nullable Run writersRun(SnapshotInfo snapshot) {
+        return WriterSequence.runIn(snapshot.summary(), "");
+    }
+
+    private static List<SnapshotInfo> oldest(Draft draft) {
+        Entry first = draft.list(ListKind.SNAPSHOTS).stream().findFirst().orElse(null);
+        return first == null
+                ? List.of()
+                : draft.list(ListKind.SNAPSHOTS).stream()
                         .takeWhile(first::isOfSameVersion)
-                        .toList())
-                .orElse(List.of());
+                        .map(SnapshotInfo::of)
+                        .toList();
     }
 }

@@ -2,7 +2,6 @@ package io.waybill.tables.commit.runs;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
@@ -37,7 +36,15 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
-/** Recognises one table's change when it comes again without its key, and records what that takes. */
+/**
+ * Recognises one table's change when it comes again without its key, and records what that takes. The table's owner
+ * makes one for each table of a request, and calls it under the table's lock.
+ *
+ * <p>Each snapshot of the request is known by its id, or by the run that its summary names, which {@link RunRule} judges
+ * on the branch that the snapshot would join. The request lands only if none of its snapshots has landed
+ * before, and is replayed only if all have, where it wants them. If only some have, it gets "cannot tell". If all have,
+ * but the earlier request lacked some of its other updates, it gets "already committed".
+ */
 public final class Repeats {
     private static final int MAX_CHAINED_PICKS = 16;
     private static final int MAX_RUNS_IN_A_CHAIN = 1000;
@@ -88,15 +95,19 @@ public final class Repeats {
         if (earlier.isEmpty()) {
             return null;
         }
-        if (earlier.size() < snapshots
-                || !earlier.stream().allMatch(Earlier::whole)
-                || earlier.stream().map(Earlier::extras).distinct().noneMatch(coversRest)) {
-            throw Refusal.alreadyCommitted(
+        Receipt first = earlier.getFirst().receipt;
+        if (earlier.size() < snapshots || !earlier.stream().allMatch(Earlier::whole)) {
+            throw Refusal.cannotTell(
                     "Part of the commit has landed before, as snapshot %d, and part has not. Nothing was changed now"
-                            .formatted(earlier.getFirst().receipt.snapshotId()),
+                            .formatted(first.snapshotId()));
+        }
+        if (earlier.stream().map(Earlier::extras).distinct().noneMatch(coversRest)) {
+            throw Refusal.alreadyCommitted(
+                    "The commit's work has landed as snapshot %d, but without some of this request's other updates. Nothing was changed now"
+                            .formatted(first.snapshotId()),
                     null);
         }
-        return earlier.getFirst().receipt;
+        return first;
     }
 
     public int snapshots() {
@@ -169,8 +180,10 @@ public final class Repeats {
             for (Run run : runs.get(i)) {
                 if (addition.equals(completedBy.get(on(run, addition)))) {
                     completed.add(run);
-                } else if (RunParts.counts(run, addition) && begun.add(on(run, addition))) {
-                    completed.add(RunParts.of(run));
+                } else if (run.kind() == Run.Kind.WRITER
+                        && !WriterSequence.onlyDeletes(addition.summary())
+                        && begun.add(on(run, addition))) {
+                    completed.add(run.part());
                 }
             }
             Origin origin = new Origin(addition.branch(), extras, completed);
@@ -189,15 +202,13 @@ public final class Repeats {
             Long base = landedOn.getOrDefault(parent, parent);
             landedOn.put(addition.snapshotId(), base);
             carried.put(addition.snapshotId(), carry(table, addition, carried.getOrDefault(parent, Map.of())));
-            named(addition).flatMap(Repeats::withAnyones).forEach(run -> RunParts.requireNone(table, run, base));
+            named(addition).forEach(new RunRule(table, base)::requireNoPart);
             Earlier earlier = choosesParent || base == null || base.equals(headFor(before, addition))
                     ? null
                     : rerun(table, addition, base);
             if (earlier != null) {
-                throw Refusal.alreadyCommitted(
-                        "Snapshot %d repeats the run of its ancestor %d"
-                                .formatted(addition.snapshotId(), earlier.receipt.snapshotId()),
-                        null);
+                throw Refusal.cannotTell("Snapshot %d repeats the run of its ancestor %d"
+                        .formatted(addition.snapshotId(), earlier.receipt.snapshotId()));
             }
         }
     }
@@ -229,7 +240,7 @@ public final class Repeats {
     }
 
     private static Refusal twice(Run run) {
-        return Refusal.alreadyCommitted(run.describe() + " is in the commit twice", null);
+        return Refusal.cannotTell(run.describe() + " is in the commit twice");
     }
 
     /** For a request without a key. An append that names no snapshot and no run has only its files to be known by. */
@@ -320,7 +331,7 @@ public final class Repeats {
     }
 
     /** The runs that a snapshot names, and those of the snapshot that it is a cherry-pick of. */
-    public static List<Run> runsOf(
+    static List<Run> runsOf(
             Lineage table, Map<String, String> summary, Supplier<List<String>> files, String principal) {
         return Stream.concat(named(summary, files, principal), picked(table, summary).stream())
                 .distinct()
@@ -337,54 +348,37 @@ public final class Repeats {
     }
 
     /**
-     * The present head of a branch that has the addition's run and that the request would move, undoing the run and all
-     * that came since. Null if there is none, or if another of the run's branches has lost it and nothing came since.
+     * The present head of a branch that has the addition's run and that the request would move, or null. Such a request
+     * is never a redo: the rerun of a job that begins with a rollback looks the same, and would discard all that came
+     * since.
      */
     private @Nullable Long leftWithRun(Lineage table, Addition addition) {
-        String own = addition.branch();
-        Set<String> destinations = moves.destinationsOf(addition);
-        Long left = null;
-        boolean cameSince = false;
-        for (String branch : own == null ? destinations : Sets.union(Set.of(own), destinations)) {
-            Long head = table.headOf(branch);
-            Receipt first = branch.equals(own) && moves.startOf(own) == null ? null : receiptOf(table, addition, head);
-            if (head != null && first != null && mayHaveMoved(table, first)) {
-                left = left != null ? left : head;
-                cameSince |= head != first.snapshotId();
-            }
-        }
-        boolean isRedo = left != null
-                && !cameSince
-                && destinations.stream().anyMatch(branch -> receiptOf(table, addition, table.headOf(branch)) == null);
-        return isRedo ? null : left;
-    }
-
-    /**
-     * Whether moving a branch may be a part of the run that landed so. A move that changed nothing is not sent, so a
-     * sender that states steps is given no redo.
-     */
-    private boolean mayHaveMoved(Lineage table, Receipt first) {
-        return statesSteps() || !Origin.of(table, first.snapshotId()).extras().isEmpty();
+        return Stream.concat(Stream.ofNullable(addition.branch()), moves.destinationsOf(addition).stream())
+                .filter(branch -> moves.startOf(branch) != null || !branch.equals(addition.branch()))
+                .map(table::headOf)
+                .filter(head -> receiptOf(table, addition, head) != null)
+                .findFirst()
+                .orElse(null);
     }
 
     private @Nullable Receipt receiptOf(Lineage table, Addition addition, @Nullable Long head) {
         return named(addition)
-                .flatMap(Repeats::withAnyones)
-                .map(run -> new Runs(table).receiptOf(run, head))
+                .map(new RunRule(table, head)::receiptOf)
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
     }
 
+    /** Where the addition's run landed on a branch, or null if it may land there now. Refuses it in any other case. */
     private @Nullable Earlier rerun(Lineage table, Addition addition, @Nullable Long head) {
-        List<Run> named = named(addition).flatMap(Repeats::withAnyones).toList();
+        List<Run> named = named(addition).toList();
         List<Run> picked = picked(table, addition);
         if (named.isEmpty() && picked.isEmpty() && !SinkCheckpoints.areIn(addition.summary())) {
             return null;
         }
-        Runs runs = new Runs(table);
+        RunRule rule = new RunRule(table, head);
         for (Run run : named) {
-            Receipt receipt = runs.receiptOf(run, head);
+            Receipt receipt = rule.receiptOf(run);
             if (receipt != null) {
                 Origin first = Origin.of(table, receipt.snapshotId());
                 if (!WriterSteps.wereMade(addition.summary(), first)) {
@@ -403,16 +397,8 @@ public final class Repeats {
                 return new Earlier(receipt, whole, first.extras(), moves.detourOf(addition, table));
             }
         }
-        PickedRuns.requireNew(table, picked, principal, head);
-        for (Run run : named) {
-            if (!runs.isDue(run, principal, head)
-                    && (run.kind() == Run.Kind.FLINK || !UnrecordedRuns.endBefore(table, head, run))) {
-                throw Refusal.alreadyCommitted(
-                        run.describe() + " is refused: the branch has come that far already, or its history cannot show"
-                                + " that it has not",
-                        null);
-            }
-        }
+        rule.requireNewPicks(picked, principal);
+        named.forEach(run -> rule.requireNew(run, addition.summary()));
         SinkCheckpoints.requireNew(table, head, addition.summary());
         return null;
     }
@@ -485,11 +471,6 @@ public final class Repeats {
 
     static @Nullable Long sourceIdIn(Map<String, String> summary) {
         return Longs.tryParse(summary.getOrDefault(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP, ""));
-    }
-
-    /** A record that names no principal stops anyone's repeat. */
-    private static Stream<Run> withAnyones(Run run) {
-        return Stream.of(run, run.of("")).distinct();
     }
 
     private static Map.Entry<Run, String> on(Run run, Addition addition) {

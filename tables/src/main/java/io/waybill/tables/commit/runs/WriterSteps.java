@@ -36,7 +36,9 @@ final class WriterSteps {
                 .limit(MAX_PICKS)
                 .flatMap(WriterSteps::hashesIn);
         return new Origin(
-                origin.branch(), Stream.concat(origin.extras().stream(), hashes).toList(), origin.runs());
+                origin.branch(),
+                Stream.concat(origin.extras().stream(), hashes).distinct().toList(),
+                origin.runs());
     }
 
     private static @Nullable Map<String, String> sourceOf(Map<String, String> pick, Lineage table) {

@@ -1,0 +1,109 @@
+package io.waybill.tables.commit.runs;
+
+import com.google.common.primitives.Longs;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Run;
+import io.waybill.tables.state.Runs;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a run is told when it is sent to a branch. {@link Repeats} asks under the table's lock.
+ *
+ * <ul>
+ *   <li>It is <em>done</em> if a record shows that the branch has all of it.
+ *   <li>It <em>lands</em> if the records show that the branch has none of it, as they do for every number above its
+ *       writer's highest, and for a run that was rolled back.
+ *   <li>Everything else gets <em>cannot tell</em>: the records have lapsed, the branch has only a part, or the number
+ *       was skipped and the branch has a later one. The remedy is a new number.
+ * </ul>
+ *
+ * <p>A writer's run is looked up under its principal and under nobody's name, since a record that was made on an open
+ * cluster or from another catalog's metadata may be anyone's.
+ */
+final class RunRule {
+    private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
+    private static final String REMEDY = ". Nothing was changed. Commit what the table lacks under a new number";
+
+    private final Runs runs;
+    private final @Nullable Long headId;
+
+    /** @param headId the head of the branch, or null if it is empty */
+    RunRule(Lineage table, @Nullable Long headId) {
+        this.runs = new Runs(table);
+        this.headId = headId;
+    }
+
+    /** The receipt of a run that is done, or null. */
+    @Nullable
+    Receipt receiptOf(Run run) {
+        return namesOf(run).stream()
+                .map(name -> runs.receiptOf(name, headId))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Refuses a run that is not done, unless it may land. */
+    void requireNew(Run run, Map<String, String> summary) {
+        requireLacking(run);
+        if (namesOf(run).stream().anyMatch(runs::hasRecordOf)) {
+            return;
+        }
+        if (namesOf(run).stream().anyMatch(name -> runs.isOvertaken(name, headId))) {
+            throw Refusal.cannotTell(run.describe() + " has no record, and the branch has a later one" + REMEDY);
+        }
+        Long checkpoint =
+                run.kind() == Run.Kind.FLINK ? Longs.tryParse(summary.getOrDefault(FLINK_CHECKPOINT, "")) : null;
+        if (checkpoint != null && checkpoint >= 0 && checkpoint <= runs.horizonOf(run)) {
+            throw Refusal.cannotTell(run.describe() + " may have landed before the table was registered. Nothing was"
+                    + " changed. A job that counts its checkpoints from the start again needs a new job id");
+        }
+    }
+
+    /** Refuses a writer's run if the branch may have its first snapshots, whose rows it would write again. */
+    void requireNoPart(Run run) {
+        if (run.kind() == Run.Kind.WRITER && !surelyLacks(run.part())) {
+            throw Refusal.cannotTell(run.describe() + " may be partly on the branch" + REMEDY);
+        }
+    }
+
+    /**
+     * Refuses a cherry-pick unless the branch surely lacks all the runs that it brings. They need not come in order.
+     *
+     * @param sender the principal who picks, or empty on an open cluster
+     */
+    void requireNewPicks(List<Run> picked, String sender) {
+        for (Run run : picked) {
+            Receipt receipt = receiptOf(run);
+            if (receipt != null && !run.isPart()) {
+                throw Refusal.alreadyCommitted(run.describe() + " is on the branch already", receipt);
+            }
+            requireLacking(run);
+            boolean hasOwner = picked.stream()
+                    .anyMatch(it -> !it.principal().isEmpty() && it.of("").equals(run.of("")));
+            if (run.kind() == Run.Kind.WRITER && !sender.isEmpty() && !hasOwner) {
+                throw Refusal.cannotTell(
+                        run.describe() + " has no known owner, who may have made it again on this branch" + REMEDY);
+            }
+        }
+    }
+
+    private void requireLacking(Run run) {
+        if (!surelyLacks(run)) {
+            throw Refusal.cannotTell(run.describe() + " may be on the branch already" + REMEDY);
+        }
+    }
+
+    private boolean surelyLacks(Run run) {
+        return namesOf(run).stream().allMatch(name -> runs.surelyLacks(name, headId));
+    }
+
+    private static List<Run> namesOf(Run run) {
+        return run.principal().isEmpty() ? List.of(run) : List.of(run, run.of(""));
+    }
+}

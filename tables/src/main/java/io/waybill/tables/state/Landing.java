@@ -1,0 +1,66 @@
+package io.waybill.tables.state;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Receipt;
+import io.waybill.tables.state.Ancestry.Place;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One place where a {@link Run} landed, as {@link Runs} stores it. Nodes of earlier releases read and write the same
+ * bytes during an upgrade.
+ *
+ * @param listsAll on the first landing of a run's record, whether the record has every landing that the run ever had
+ * @param lapsed the highest number whose record an earlier release let lapse and noted here, or {@link Runs#NONE}
+ */
+record Landing(long number, Place place, Receipt receipt, boolean listsAll, long lapsed) {
+    Landing(long number, Place place, Receipt receipt, boolean listsAll) {
+        this(number, place, receipt, listsAll, Runs.NONE);
+    }
+
+    static List<Landing> readAll(byte @Nullable [] row) {
+        return row == null ? List.of() : new Unpacker(row).untilEnd(Landing::read);
+    }
+
+    static byte[] pack(Stream<Landing> landings) {
+        Packer out = new Packer();
+        landings.forEach(landing -> landing.write(out));
+        return out.pack();
+    }
+
+    /** Reads a counted list of spans of numbers, of which only the end of the last one matters. */
+    static long endOfSpans(Unpacker in) {
+        long end = Runs.NONE;
+        for (int spans = in.count(); spans > 0; spans--) {
+            var _ = in.number();
+            end = in.number();
+        }
+        return end;
+    }
+
+    /** The same landing as its series' highest, which says nothing of the run's others. */
+    Landing alone() {
+        return new Landing(number, place, receipt, false);
+    }
+
+    private static Landing read(Unpacker in) {
+        long number = in.number();
+        if (in.flag()) {
+            var _ = in.number();
+        }
+        Place place = Place.read(in);
+        Receipt receipt = Receipt.read(in);
+        long lapsed = endOfSpans(in);
+        return new Landing(number, place, receipt, in.number() == 0, lapsed);
+    }
+
+    private void write(Packer out) {
+        // Earlier releases walk down a series by a number that is stored here. Naming the next lower one skips none.
+        out.number(number).flag(number > 0);
+        receipt.write(place.write(number > 0 ? out.number(number - 1) : out));
+        // No spans follow, and then the serial before which this landing vouches for nothing.
+        out.number(0).number(listsAll ? 0 : Math.max(place.serial(), 1));
+    }
+}
