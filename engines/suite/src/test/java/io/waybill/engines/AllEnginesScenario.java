@@ -26,18 +26,13 @@ import java.util.function.IntFunction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Five writers in four engines share a table, the stock clients through a balancer that loses replies. The leader is
  * killed, and so are both streaming jobs, which then resume. No statement may fail, and every engine must see every row
  * exactly once.
  */
-@Execution(ExecutionMode.CONCURRENT)
-class AllEnginesTest {
+abstract class AllEnginesScenario {
     private static final String TABLE = "waybill.freight.scans";
     private static final String FEED = "waybill.freight.feed";
     private static final String COUNTS =
@@ -64,13 +59,7 @@ class AllEnginesTest {
         }
     }
 
-    @ParameterizedTest(name = "{0}, streams on {1}, batches on {2}, rebase property {3}")
-    @CsvSource({
-        "BLOB_SERVICE, WAYBILL, STOCK, false",
-        "MINIO, STOCK, WAYBILL, false",
-        "BLOB_SERVICE, STOCK, STOCK, true"
-    })
-    void everyRowLandsExactlyOnce(Backend backend, Client streams, Client batches, boolean rebase) throws IOException {
+    void assertEveryRowLandsOnce(Backend backend, Client streams, Client batches, boolean rebase) throws IOException {
         Site direct = Site.start(backend);
         LocalCluster cluster = direct.cluster();
         LossyProxy balancer = new LossyProxy(cluster.uris());

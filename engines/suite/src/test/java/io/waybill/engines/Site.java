@@ -31,7 +31,8 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
     }
 
     static Site start(Backend backend) throws IOException {
-        ClusterPlan plan = LocalCluster.in(Checkout.workDirectory("cluster")).jvmOptions("-Xmx1g");
+        ClusterPlan plan =
+                LocalCluster.in(Checkout.workDirectory("cluster")).brief().jvmOptions("-Xmx1g");
         Map<String, String> minio = backend == Backend.MINIO
                 ? Minio.start(Checkout.workDirectory("minio")).clientProperties()
                 : Map.of();

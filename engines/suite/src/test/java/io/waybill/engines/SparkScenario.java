@@ -14,18 +14,24 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
+/** Spark's statements, streams and procedures, on each client. A subclass chooses the storage. */
 @Execution(ExecutionMode.CONCURRENT)
-class SparkTest {
+abstract class SparkScenario {
+    private final Backend backend;
     private Site site;
     private Engine spark;
     private String namespace;
 
+    SparkScenario(Backend backend) {
+        this.backend = backend;
+    }
+
     /** Spark is slow to start, so one process does everything. */
     @ParameterizedTest
-    @CsvSource({"BLOB_SERVICE, STOCK", "BLOB_SERVICE, WAYBILL", "MINIO, STOCK", "MINIO, WAYBILL"})
-    void works(Backend backend, Client client, @TempDir Path checkpoint) throws IOException {
+    @EnumSource
+    void statementsStreamsAndProceduresWork(Client client, @TempDir Path checkpoint) throws IOException {
         site = Site.shared(backend);
         namespace = "spark_" + client;
         try (Engine started = Engine.spark(site, client)) {

@@ -1,0 +1,7 @@
+package io.waybill.engines;
+
+class SparkOnMinioTest extends SparkScenario {
+    SparkOnMinioTest() {
+        super(Site.Backend.MINIO);
+    }
+}
