@@ -3,6 +3,7 @@ package io.waybill.harness.operations;
 import static io.waybill.harness.operations.Operator.waybill;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
@@ -50,7 +51,11 @@ class RunbookTest {
                 Traffic traffic = new Traffic(proxy.uri(), dir)) {
             for (LocalService node : cluster.nodes()) {
                 node.restart();
-                new Operator(proxy.uri()).run("cluster", "status").output();
+                await("the runbook's wait for cluster status")
+                        .atMost(Duration.ofMinutes(2))
+                        .untilAsserted(() -> new Operator(proxy.uri())
+                                .run("cluster", "status")
+                                .output());
                 traffic.awaitCommits();
             }
             cluster.leader().kill();
