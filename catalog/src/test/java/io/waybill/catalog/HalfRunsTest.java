@@ -120,6 +120,15 @@ class HalfRunsTest extends OnOneTable {
         assertThat(Lake.live(table, "main")).hasSize(4);
     }
 
+    @Test
+    void aRunOfWhichOnlyTheLastSnapshotWasCherryPickedIsNotDone() {
+        Snapshot last = land(Prepared.of(table, draft -> IntStream.range(0, 2).forEach(_ -> append(draft, 1, "audit"))))
+                .snapshot();
+        table.manageSnapshots().cherrypick(last.snapshotId()).commit();
+
+        assertCannotTell(run(1));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"after the register", "before it", "before it, with a branch left behind"})
     void aRegisteredRunLandsAgainOnceAllOfItIsRolledBack(String when) {

@@ -152,6 +152,18 @@ class PickedRunsTest extends OnOneTable {
         isPicked(lands(3, AUDIT));
     }
 
+    @Test
+    void aLatePickOfASourceThatIsForgottenIsRefused() {
+        long audited = lands(1, AUDIT);
+        lands(1, MAIN);
+        Prepared late = prepare(t -> t.manageSnapshots().cherrypick(audited).commit());
+        table.manageSnapshots().removeBranch(AUDIT).commit();
+        expire(audited);
+        catalog.advance(Duration.ofHours(30));
+
+        assertCannotTell(send(late));
+    }
+
     private void isPicked(long source) {
         Reply reply = pick(source);
         assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);

@@ -373,6 +373,12 @@ public final class Repeats {
     private @Nullable Earlier rerun(Lineage table, Addition addition, @Nullable Long head) {
         List<Run> named = named(addition).toList();
         List<Run> picked = picked(table, addition);
+        Long sourceId = sourceIdIn(addition.summary());
+        if (sourceId != null && !adds(sourceId) && table.landed(sourceId) == null) {
+            throw Refusal.cannotTell(
+                    "The commit cherry-picks snapshot %d, of which the table knows nothing, so the branch may have its run already"
+                            .formatted(sourceId));
+        }
         if (named.isEmpty() && picked.isEmpty() && !SinkCheckpoints.areIn(addition.summary())) {
             return null;
         }
@@ -380,6 +386,7 @@ public final class Repeats {
         for (Run run : named) {
             Receipt receipt = rule.receiptOf(run);
             if (receipt != null) {
+                rule.requireWhole(run);
                 Origin first = Origin.of(table, receipt.snapshotId());
                 if (!WriterSteps.wereMade(addition.summary(), first)) {
                     throw Refusal.alreadyCommitted(

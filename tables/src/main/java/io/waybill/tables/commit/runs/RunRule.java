@@ -38,7 +38,7 @@ final class RunRule {
         this.headId = headId;
     }
 
-    /** The receipt of a run that is done, or null. */
+    /** The receipt of a run whose last snapshot the branch has, or null. */
     @Nullable
     Receipt receiptOf(Run run) {
         return namesOf(run).stream()
@@ -46,6 +46,15 @@ final class RunRule {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Refuses a run whose last snapshot the branch has without its first, as after a cherry-pick of the last alone. */
+    void requireWhole(Run run) {
+        if (run.kind() == Run.Kind.WRITER
+                && namesOf(run.part()).stream().anyMatch(runs::hasRecordOf)
+                && receiptOf(run.part()) == null) {
+            throw Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
+        }
     }
 
     /** Refuses a run that is not done, unless it may land. */
