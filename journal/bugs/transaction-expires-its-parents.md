@@ -13,4 +13,4 @@
 - **Left:** the catalog cannot write such a snapshot again, so one that needs other numbers gets 409. A confined writer gets 403 for a file outside the table's directories
   that only vanished files could vouch for. Like any other failure of such a transaction, these break the table.
 - **Rejected:** dropping the table's censuses after such a commit. A new one would forget the inputs of a vanished compaction, which could then be added again.
-- **Later** narrowed to appends: see [expired-steps-go-unchecked.md](expired-steps-go-unchecked.md).
+- **Later** narrowed to appends: see [expired-steps-go-unchecked.md](expired-steps-go-unchecked.md). Then [replaced](../expiry-in-a-transaction.md).

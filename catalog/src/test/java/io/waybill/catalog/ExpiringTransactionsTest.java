@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg's expiry in a transaction deletes lists and manifests before the commit that builds on them is sent. */
 @ParameterizedClass
@@ -56,7 +55,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void severalLandAndTheirFilesAreGuarded() {
+    void severalAppendsLandAndTheirFilesAreGuarded() {
         DataFile early = file(table);
         DataFile late = file(table);
 
@@ -69,15 +68,12 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void soDoesADeleteWhoseParentsManifestIsGone() {
+    void aDeleteWhoseParentsManifestIsGoneLands() {
         assertLands(Prepared.of(table, delete(first)), second);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing shows what an expired step did unless it is an append, so it gets 409",
-            withExceptions = AssertionError.class)
-    void andAMixOfSteps() {
+    void aMixOfExpiredStepsLands() {
         DataFile brief = file(table);
         DataFile compacted = file(table);
         DataFile late = file(table);
@@ -92,7 +88,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void andAStepAfterTheExpiry() {
+    void aStepAfterTheExpiryLands() {
         DataFile early = file(table);
         Prepared steps = Prepared.append(table, early)
                 .then(append(file(table)))
@@ -117,6 +113,44 @@ class ExpiringTransactionsTest extends OnOneTable {
 
         table.refresh();
         assertThat(Lake.live(table, "main")).containsExactlyInAnyOrder(second.location(), compacted.location());
+    }
+
+    @Test
+    void theRerunOfAnAppendAndItsCompactionIsRefused() {
+        DataFile brief = file(table);
+        DataFile compacted = file(table);
+        assertLands(Prepared.append(table, brief).then(compact(brief, compacted)), first, second, compacted);
+        catalog.io.addFile(brief.location(), new byte[1]);
+
+        assertRefused(Prepared.append(table, brief).then(compact(brief, file(table))), 422);
+    }
+
+    @Test
+    void aFileThatAnExpiredStepDeletedMayBeWrittenAndAddedAgain() {
+        DataFile late = file(table);
+        assertLands(Prepared.of(table, delete(first)).then(append(late)), second, late);
+        catalog.io.addFile(first.location(), new byte[1]);
+
+        assertLands(Prepared.append(table, first), first, second, late);
+    }
+
+    @Test
+    void anAppendLandsOnATableThatWasJustRegistered() {
+        registerAgain();
+        table.refresh();
+        DataFile added = file(table);
+
+        assertLands(Prepared.append(table, added), first, second, added);
+
+        assertThat(call(Operation.APPEND, appendOf(first)).status()).isEqualTo(422);
+    }
+
+    @Test
+    void aLiveFileIsNotAddedAgainToATableThatWasJustRegistered() {
+        registerAgain();
+        table.refresh();
+
+        assertRefused(Prepared.append(table, first), 422);
     }
 
     @Test
@@ -150,7 +184,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void norOneWithoutANoteThoughTheManifestsWereRegrouped() {
+    void anExpiredStepCannotAddAnOldLiveFileThoughTheManifestsWereRegrouped() {
         catalog.advance(Duration.ofDays(2));
 
         assertRefused(
@@ -161,7 +195,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void norOneThatIsMissing() {
+    void anExpiredStepCannotAddAMissingFile() {
         DataFile missing = file(table);
         catalog.io.deleteFile(missing.location());
 
@@ -192,7 +226,7 @@ class ExpiringTransactionsTest extends OnOneTable {
 
     /** By its counts, readers would skip the manifest. */
     @Test
-    void oneThatMiscountsAManifestIsPutRight() throws IOException {
+    void aListThatMiscountsAManifestIsPutRight() throws IOException {
         DataFile early = file(table);
         DataFile late = file(table);
         Prepared steps = Prepared.append(table, early).then(append(late));
@@ -209,7 +243,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void aConfinedWritersLands() {
+    void aConfinedWritersTransactionLands() {
         DataFile early = file(table);
         DataFile late = file(table);
         Prepared steps = Prepared.append(table, early).then(append(late)).then(ExpiringTransactionsTest::expire);
@@ -220,7 +254,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void butNotWithAForeignFileInAnExpiredStep() {
+    void aConfinedWritersExpiredStepCannotAddAForeignFile() {
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
         table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
         Prepared steps = Prepared.append(table, file(other))
@@ -232,7 +266,7 @@ class ExpiringTransactionsTest extends OnOneTable {
     }
 
     @Test
-    void norWithAForeignManifest() throws IOException {
+    void aConfinedWriterCannotListAForeignManifest() throws IOException {
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
         other.newFastAppend().appendFile(file(other)).commit();
         Prepared steps = Prepared.append(table, file(table)).then(append(file(table)));
@@ -245,6 +279,20 @@ class ExpiringTransactionsTest extends OnOneTable {
         write(last, list);
 
         assertThat(sendConfined(steps).status()).isEqualTo(403);
+    }
+
+    @Test
+    void aConfinedWriterCannotPassAManifestOfForeignFilesOffAsTheBases() throws IOException {
+        Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
+        Snapshot forged = Prepared.append(table, file(other)).snapshot();
+        Prepared steps = Prepared.append(table, file(table));
+        Snapshot last = steps.snapshot();
+        List<Manifest> list = listOf(last);
+        list.add(listOf(forged).getFirst());
+        steps.then(ExpiringTransactionsTest::expire);
+        write(last, list);
+
+        assertThat(sendConfined(steps).status()).isEqualTo(isCold ? 403 : 409);
     }
 
     @Test

@@ -7,6 +7,7 @@ import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.tables.state.RowKind;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -21,8 +22,13 @@ import org.junit.jupiter.api.Timeout;
 abstract class OnOneTable {
     static final TableIdentifier NAME = TableIdentifier.of(TestCatalog.NAMESPACE, "scans");
 
-    final TestCatalog catalog = new TestCatalog();
+    final TestCatalog catalog = new TestCatalog(ledgersLead());
     Table table = create(2);
+
+    /** How far the ledger's time starts ahead of the clock by which Iceberg's library dates its snapshots. */
+    Duration ledgersLead() {
+        return Duration.ZERO;
+    }
 
     void recreate(int formatVersion) {
         call(Operation.DROP_TABLE, "");

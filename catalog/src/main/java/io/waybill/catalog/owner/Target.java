@@ -99,7 +99,7 @@ final class Target {
             if (draft != null && repeats.snapshots() > 0) {
                 RegisteredRuns.recover(draft);
             }
-            return draft == null ? List.of() : repeats.earlier(draft.lineage());
+            return draft == null ? List.of() : repeats.earlierUnlessSuperseded(draft.lineage());
         }
         if (caller.confined() && repeats.snapshots() > 0 && meansAStranger(rows)) {
             // Without a look, since the status would show whether a guess at its runs or files is right.

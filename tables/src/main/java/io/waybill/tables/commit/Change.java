@@ -1,9 +1,11 @@
 package io.waybill.tables.commit;
 
+import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -45,6 +47,16 @@ public interface Change {
     /** The files that it adds, as far as they are known without reading storage. Any thread may ask. */
     default Stream<String> knownFiles() {
         return Stream.empty();
+    }
+
+    /**
+     * Whether it must land though it is a rerun, because its sender has deleted files that the branch needs. Applied to the
+     * same version, it then leaves the run's rows there once.
+     *
+     * @param first where the run landed
+     */
+    default boolean supersedes(Lineage table, Receipt first) {
+        return false;
     }
 
     /** Makes the change, or throws a {@link Refusal}. */

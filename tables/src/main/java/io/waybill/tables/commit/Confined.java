@@ -1,10 +1,12 @@
 package io.waybill.tables.commit;
 
 import io.waybill.protocol.Problem;
+import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -86,6 +88,11 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     @Override
     public Stream<String> knownFiles() {
         return change.knownFiles();
+    }
+
+    @Override
+    public boolean supersedes(Lineage table, Receipt first) {
+        return change.supersedes(table, first);
     }
 
     @Override

@@ -2,7 +2,9 @@ package io.waybill.tables.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.compat.EagerExpiry;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.compat.SharedPuffinFiles;
 import io.waybill.tables.commit.compat.StalePlans;
@@ -20,6 +22,7 @@ import io.waybill.tables.manifest.Parents;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.HeadTag;
+import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -54,6 +57,7 @@ public final class StandardCommit implements Change {
     private final GainedCompactions gained;
     private final DefinitionsInUse inUse;
     private final Sender sender;
+    private final EagerExpiry expiry;
     private final SharedPuffinFiles puffinFiles;
 
     public StandardCommit(
@@ -81,18 +85,13 @@ public final class StandardCommit implements Change {
             warehouse.requireDataFiles(Updates.statisticsFiles(updates));
             return true;
         });
-        Set<Long> expiring = new HashSet<>();
-        for (MetadataUpdate update : updates) {
-            if (update instanceof MetadataUpdate.RemoveSnapshots remove) {
-                expiring.addAll(remove.snapshotIds());
-            }
-        }
         boolean isTransient = sender.deletesCreate() && createsTable();
+        this.expiry = new EagerExpiry(isTransient ? List.of() : updates, warehouse);
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
                 SnapshotInfo snapshot = SnapshotInfo.of(add.snapshot());
                 SentSnapshot previous = sent.get(snapshot.parentId());
-                if (sent.put(snapshot.id(), new SentSnapshot(snapshot, previous, expiring, isTransient, snapshots))
+                if (sent.put(snapshot.id(), new SentSnapshot(snapshot, previous, expiry, isTransient, snapshots))
                         != null) {
                     throw Refusal.alreadyCommitted("The commit adds snapshot " + snapshot.id() + " twice", null);
                 }
@@ -163,6 +162,12 @@ public final class StandardCommit implements Change {
     @Override
     public List<MetadataUpdate> updates() {
         return updates;
+    }
+
+    @Override
+    public boolean supersedes(Lineage table, Receipt first) {
+        SentSnapshot last = sent.lastEntry().getValue();
+        return expiry.letsRerunLand(table, first.snapshotId(), () -> last.asOrphan(table, parentInRequest(last)));
     }
 
     @Override

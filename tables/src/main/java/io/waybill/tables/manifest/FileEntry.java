@@ -190,6 +190,11 @@ public final class FileEntry {
         return contentOffset == 0 ? path : path + "#" + contentOffset;
     }
 
+    /** The list's entry for the manifest that it was read from. */
+    public Manifest manifest() {
+        return manifest;
+    }
+
     public boolean isData() {
         return manifest.isData();
     }
@@ -271,8 +276,7 @@ public final class FileEntry {
     }
 
     /** Written down or inherited. Null if it is unknown. */
-    @Nullable
-    Long fileSequenceNumber() {
+    public @Nullable Long fileSequenceNumber() {
         boolean inherits = status == ADDED || manifest.sequenceNumber() == 0;
         return fileSequenceNumber == null && inherits ? Long.valueOf(manifest.sequenceNumber()) : fileSequenceNumber;
     }

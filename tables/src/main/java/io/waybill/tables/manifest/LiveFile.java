@@ -19,7 +19,18 @@ public record LiveFile(
     private static final int RECORD_COUNT = ManifestFormat.positionOf(DataFile.RECORD_COUNT.name());
 
     /** Refuses a manifest whose files could not be written again just as they are. */
-    public static FileStream<LiveFile> open(Manifest manifest, AvroFile stored, int formatVersion, PartitionSpec spec) {
+    public static FileStream<LiveFile> open(Manifest manifest, AvroFile avro, int formatVersion, PartitionSpec spec) {
+        return open(manifest, avro, formatVersion, spec, false);
+    }
+
+    /** The same with the files that it marks as deleted, for a manifest that hands out no row ids. */
+    public static FileStream<LiveFile> openWithDeleted(
+            Manifest manifest, AvroFile avro, int formatVersion, PartitionSpec spec) {
+        return open(manifest.withFirstRowId(null), avro, formatVersion, spec, true);
+    }
+
+    private static FileStream<LiveFile> open(
+            Manifest manifest, AvroFile stored, int formatVersion, PartitionSpec spec, boolean withDeleted) {
         List<FileEntry> entries = FileEntry.readAll(manifest, stored);
         AvroFile avro = WrittenSchema.requireManifest(stored, spec);
         if (entries.stream().anyMatch(FileEntry::isAmbiguous)) {
@@ -32,7 +43,7 @@ public record LiveFile(
             avro.skim((written, in) -> {
                 FileEntry entry = next.next();
                 StructLike file = format.readFile(written, in, entry.fixedHasLength());
-                if (entry.isLive()) {
+                if (withDeleted || entry.isLive()) {
                     consumer.accept(inheriting(entry, file, nextRowId));
                 }
                 return entry;
@@ -53,6 +64,13 @@ public record LiveFile(
     public LiveFile numberedAs(FileEntry other) {
         file.set(FIRST_ROW_ID, other.effectiveFirstRowId() < 0 ? null : other.effectiveFirstRowId());
         return new LiveFile(other, file, other.effectiveSequenceNumber(), other.fileSequenceNumber());
+    }
+
+    /** As if it had been added with this sequence number, and without row ids. A compaction's earlier number stays. */
+    public LiveFile renumbered(long sequenceNumber) {
+        file.set(FIRST_ROW_ID, null);
+        boolean keepsEarlier = fileSequenceNumber != null && dataSequenceNumber < fileSequenceNumber;
+        return new LiveFile(entry, file, keepsEarlier ? dataSequenceNumber : sequenceNumber, sequenceNumber);
     }
 
     static long recordCount(StructLike file) {

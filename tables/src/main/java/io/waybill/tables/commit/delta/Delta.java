@@ -183,10 +183,16 @@ public record Delta(
     }
 
     /** Whether it writes rows, or a file's deleted positions, that its writer has read from its parent. */
-    boolean rewritesRows() {
+    public boolean rewritesRows() {
         return added.stream().anyMatch(FileEntry::isVector)
                 || (added.stream().anyMatch(FileEntry::isData)
                         && removed.stream().anyMatch(FileEntry::isData));
+    }
+
+    public static Refusal rewritesHiddenDeletes(SnapshotInfo snapshot) {
+        return Refusal.badRequest(
+                "Snapshot %d rewrites rows after a step that dropped a delete file which still applies. Commit each by itself"
+                        .formatted(snapshot.id()));
     }
 
     /** Nobody can read a manifest whose partition spec has been removed. */

@@ -9,8 +9,8 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.commit.compat.EagerExpiry;
 import io.waybill.tables.commit.compat.OrphanedSnapshot;
-import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.commit.fileguard.RewrittenPartitions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
@@ -43,13 +43,12 @@ import org.jspecify.annotations.Nullable;
 public final class SentSnapshot {
     private final SnapshotInfo sent;
     private final @Nullable SentSnapshot previous;
-    private final Set<Long> expiring;
+    private final EagerExpiry expiry;
     private final Snapshots snapshots;
     private final Manifests manifests;
     private final SentFiles files;
     private final Once<AvroFile> listFile;
     private final Once<List<Manifest>> list;
-    private final Once<Boolean> lacksList;
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
@@ -57,34 +56,34 @@ public final class SentSnapshot {
     /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
     private boolean missesDeletes;
 
-    /** Whether it was inspected as a {@link OrphanedSnapshot}. */
-    private boolean survives;
+    /** Whether it was last inspected as an {@link #orphan}. */
+    private boolean afterExpiry;
+
+    private @Nullable OrphanedSnapshot orphan;
 
     public SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
-        this(sent, null, Set.of(), false, snapshots);
+        this(sent, null, new EagerExpiry(List.of(), snapshots.manifests().warehouse()), false, snapshots);
     }
 
     /**
      * @param previous its parent, if that comes before it in the request
-     * @param expiring the snapshots that the request removes
      * @param isTransient whether its writer may delete its list and manifests though it lands, so that they must be copied
      */
     public SentSnapshot(
             SnapshotInfo sent,
             @Nullable SentSnapshot previous,
-            Set<Long> expiring,
+            EagerExpiry expiry,
             boolean isTransient,
             Snapshots snapshots) {
         this.sent = sent;
         this.previous = previous;
-        this.expiring = isTransient ? Set.of() : expiring;
+        this.expiry = expiry;
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.files = new SentFiles(manifests, isTransient);
         this.listFile = new Once<>(
                 () -> AvroFile.open(sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
         this.list = new Once<>(() -> ManifestListReader.read(listFile.get()));
-        this.lacksList = new Once<>(() -> isMissing(sent.manifestList()));
     }
 
     public SnapshotInfo sent() {
@@ -98,23 +97,15 @@ public final class SentSnapshot {
     /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
     public void prepare(Lineage table, @Nullable SentSnapshot parentInRequest) {
         if (!isGone()) {
-            Long parentId = parentInRequest == null && !outlivesParent() ? sent.parentId() : null;
+            Long parentId = parentInRequest == null && !expiry.hasStruck(table) ? sent.parentId() : null;
             manifests.parents().fetchDuring(table, parentId, list::get);
             inspect(table, parentInRequest).check().forecast();
         }
     }
 
-    /** Whether the request removes it, and its writer has deleted its list already. A {@link OrphanedSnapshot} answers for it. */
+    /** Whether its writer has deleted its list already. An {@link OrphanedSnapshot} answers for it. */
     private boolean isGone() {
-        return sent.keyId() == null && expiring.contains(sent.id()) && lacksList.get();
-    }
-
-    private boolean isMissing(String file) {
-        return Refusal.orNone(() -> List.of(manifests.warehouse().exists(file))).contains(false);
-    }
-
-    private boolean outlivesParent() {
-        return sent.parentId() != null && expiring.contains(sent.parentId());
+        return expiry.hasTaken(sent);
     }
 
     /** The unbroken line of its ancestors that are gone, oldest first, and then itself. */
@@ -132,63 +123,63 @@ public final class SentSnapshot {
         SentSnapshot baseInRequest = steps.size() == 1 ? parentInRequest : steps.getFirst().previous;
         Long baseId = steps.getFirst().sent.parentId();
         Object parent = baseInRequest != null ? baseInRequest.delta : Parents.receiptOf(table, baseId);
-        if (delta == null || !Objects.equals(parent, comparedWith)) {
-            OrphanedSnapshot.Base base = base(table, parentInRequest);
+        if (delta == null || !Objects.equals(parent, comparedWith) || (expiry.hasStruck(table) && !afterExpiry)) {
+            List<Manifest> baseList = baseList(table, parentInRequest);
             boolean isFirst = baseInRequest == null && parent == null && table.hasNoHistory();
             comparedWith = parent;
-            missesDeletes = baseInRequest != null && baseInRequest.hidesDeletes();
-            delta = new Once<>(() -> compare(steps, base, isFirst));
+            afterExpiry = expiry.hasStruck(table);
+            missesDeletes = !afterExpiry && baseInRequest != null && baseInRequest.hidesDeletes();
+            delta = new Once<>(() -> afterExpiry
+                    ? inspectOrphan(table, baseList, baseInRequest)
+                    : Delta.inspect(sent, list.get(), requireNonNull(baseList), isFirst, files, manifests));
         }
         if (missesDeletes && delta.get().rewritesRows()) {
-            throw Refusal.badRequest(
-                    "Snapshot %d rewrites rows after a step that dropped a delete file which still applies. Commit each by itself"
-                            .formatted(sent.id()));
+            throw Delta.rewritesHiddenDeletes(sent);
         }
         return delta.get();
+    }
+
+    /** None if it is gone, or is refused as one. */
+    public List<OrphanedSnapshot> asOrphan(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        return sent.keyId() != null || isGone()
+                ? List.of()
+                : Refusal.orNone(() -> {
+                    var _ = inspect(table, parentInRequest);
+                    return Stream.ofNullable(orphan).toList();
+                });
     }
 
     private boolean hidesDeletes() {
         return missesDeletes || !requireNonNull(delta).get().needed().files().isEmpty();
     }
 
-    private Delta compare(List<SentSnapshot> steps, OrphanedSnapshot.Base base, boolean isFirst) {
-        survives = false;
-        List<Manifest> parentList = base.list();
-        if (steps.size() == 1 && parentList != null) {
-            try {
-                return Delta.inspect(sent, list.get(), parentList, isFirst, files, manifests);
-            } catch (Refusal refusal) {
-                if (!outlivesParent()
-                        || !manifests
-                                .warehouse()
-                                .parallel()
-                                .map(Delta.without(parentList, list.get()), it -> isMissing(it.path()))
-                                .contains(true)) {
-                    throw refusal;
-                }
-            }
-        }
-        survives = true;
-        return new OrphanedSnapshot(steps.stream().map(SentSnapshot::sent).toList(), manifests)
-                .inspect(list.get(), base, files);
+    private Delta inspectOrphan(Lineage table, @Nullable List<Manifest> baseList, @Nullable SentSnapshot base) {
+        orphan = new OrphanedSnapshot(
+                steps().stream().map(SentSnapshot::sent).toList(),
+                list.get(),
+                new OrphanedSnapshot.Base(baseList, base == null ? null : base.orphan),
+                table,
+                expiry,
+                files,
+                manifests);
+        return orphan.delta();
     }
 
-    /** Its parent, or that of the first of its {@link #steps}. */
-    private OrphanedSnapshot.Base base(Lineage table, @Nullable SentSnapshot parentInRequest) {
+    /** The list of its parent, or of the parent of the first of its {@link #steps}. Null if its writer has deleted that. */
+    private @Nullable List<Manifest> baseList(Lineage table, @Nullable SentSnapshot parentInRequest) {
         SentSnapshot first = steps().getFirst();
         SentSnapshot inRequest = first.equals(this) ? parentInRequest : first.previous;
         if (inRequest != null) {
-            return new OrphanedSnapshot.Base(inRequest.listFor(sent), null);
+            return inRequest.listFor(sent);
         }
         try {
-            return new OrphanedSnapshot.Base(
-                    Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId())), null);
+            return Listed.manifestsOf(manifests.parents().get(table, first.sent.parentId()));
         } catch (Refusal refusal) {
-            SnapshotInfo base = first.outlivesParent() ? table.snapshot(first.sent.parentId()) : null;
-            if (base == null || base.keyId() != null || !isMissing(base.manifestList())) {
+            SnapshotInfo base = table.snapshot(first.sent.parentId());
+            if (base == null || base.keyId() != null || !expiry.hasTaken(base)) {
                 throw refusal;
             }
-            return new OrphanedSnapshot.Base(null, base);
+            return null;
         }
     }
 
@@ -229,20 +220,33 @@ public final class SentSnapshot {
                 : entry.isLive() && authors.contains(entry.snapshotId());
     }
 
-    /** Whether another commit has taken its sequence number or row ids. */
+    /**
+     * Whether another commit has taken its sequence number or row ids. One that cannot be written again need only follow its
+     * parent, since no reader compares the numbers of two branches.
+     */
     public boolean hasStaleNumbers(Draft draft, int formatVersion) {
-        return (formatVersion >= 2 && sent.sequenceNumber() <= draft.lastSequenceNumber())
-                || (formatVersion >= 3 && requireNonNullElse(sent.firstRowId(), -1L) < draft.nextRowId());
+        long lastSequenceNumber = draft.lastSequenceNumber();
+        long nextRowId = draft.nextRowId();
+        if (expiry.hasStruck(draft.lineage())) {
+            SnapshotInfo parent = draft.lineage().parent(sent.parentId());
+            lastSequenceNumber = parent == null ? 0 : parent.sequenceNumber();
+            nextRowId = parent == null
+                    ? 0
+                    : requireNonNullElse(parent.firstRowId(), 0L) + requireNonNullElse(parent.addedRows(), 0L);
+        }
+        return (formatVersion >= 2 && sent.sequenceNumber() <= lastSequenceNumber)
+                || (formatVersion >= 3 && requireNonNullElse(sent.firstRowId(), -1L) < nextRowId);
     }
 
     /** Whether it says something untrue of its manifests or its parent's files, which a list made here puts right. */
     public boolean hasStaleEntries(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        if (sent.keyId() != null || isGone()) {
+        if (sent.keyId() != null || expiry.hasStruck(table)) {
             return false;
         }
         Delta read = inspect(table, parentInRequest);
         return files.areTransient()
-                || ((read.staleList() || WrittenSchema.lacksIds(listFile.get())) && !survives)
+                || read.staleList()
+                || WrittenSchema.lacksIds(listFile.get())
                 || read.staleFiles()
                 || !read.check().corrections().isEmpty();
     }
@@ -257,6 +261,7 @@ public final class SentSnapshot {
     /** Whether a file that it adds claims this sort order. */
     public boolean usesSortOrder(int orderId) {
         return sent.keyId() == null
+                && !isGone()
                 && files
                         .readableEntries(list.get().stream()
                                 .filter(it -> it.snapshotId() == sent.id())
@@ -275,7 +280,7 @@ public final class SentSnapshot {
         if (sent.keyId() != null || isGone()) {
             // Neither manifest list can be looked into.
             var _ = draft.lineage().parent(sent.parentId());
-            if (sent.keyId() != null) {
+            if (!isGone()) {
                 var _ = manifests.warehouse().read(sent.manifestList());
             }
             snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source(), Map.of()));
@@ -286,19 +291,26 @@ public final class SentSnapshot {
             WrittenSchema.requireList(listFile.get());
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
-            Snapshots.Files changed = files(read, contents);
-            SnapshotInfo listed =
-                    read.staleList() ? snapshots.relist(draft, formatVersion, sent, read.list(), uploads) : sent;
-            snapshots.admit(draft, listed, read.list(), changed);
-            if (survives && !changed.added().isEmpty()) {
-                // Whatever its own operation is, an earlier step may have been a compaction.
-                FileGuard.noteRewritten(
-                        draft,
-                        sent.id(),
-                        new FileGuard.Rewrite(Set.copyOf(changed.added()), changed.removed(), Map.of()));
+            if (afterExpiry) {
+                addOrphan(draft, formatVersion, requireNonNull(orphan), contents, uploads);
+            } else {
+                snapshots.admit(draft, sent, read.list(), files(read, contents));
             }
             snapshots.retire(draft, sent, read.dropped());
         }
+    }
+
+    private void addOrphan(
+            Draft draft, int formatVersion, OrphanedSnapshot judged, Map<String, AvroFile> contents, Uploads uploads) {
+        List<Manifest> repaired = judged.repairedList(draft, uploads);
+        snapshots.admit(
+                draft,
+                repaired == null
+                        ? sent
+                        : snapshots.relist(draft, formatVersion, judged.landsAs(draft), repaired, uploads),
+                requireNonNullElse(repaired, judged.delta().list()),
+                new Snapshots.Files(List.of(), Set.of(), source(), contents));
+        judged.guard(draft);
     }
 
     /** Adds it with fresh numbers under a parent: its own, or one that descends from its own. */
@@ -313,10 +325,10 @@ public final class SentSnapshot {
         if (rebased) {
             RebaseRules.requireSchema(draft.definition(), sent.schemaId());
         }
-        Delta read = isGone() ? null : inspect(table, parentInRequest);
-        if (read == null || survives) {
+        if (expiry.hasStruck(table)) {
             throw OrphanedSnapshot.cannotBeRemade(sent);
         }
+        Delta read = inspect(table, parentInRequest);
         Map<String, Long> sizes = read.check().corrections();
         read.check().guard(uploads, sizes);
         requireReadable(read, draft.definition());
@@ -354,8 +366,7 @@ public final class SentSnapshot {
                         .filter(it -> !territory.contains(it.path()))
                         .toList();
         if (!outside.isEmpty()) {
-            List<Manifest> parentList =
-                    requireNonNullElse(base(table, parentInRequest).list(), List.of());
+            List<Manifest> parentList = requireNonNullElse(baseList(table, parentInRequest), List.of());
             Delta.without(outside, parentList).forEach(it -> territory.require(it.path()));
         }
     }
@@ -365,6 +376,7 @@ public final class SentSnapshot {
         if (sent.keyId() == null && !isGone()) {
             Refusal.orNone(() -> List.of(inspect(draft.lineage(), parentInRequest)))
                     .forEach(read -> read.requireFilesIn(territory, KnownDirectories.before(draft), manifests));
+            asOrphan(draft.lineage(), parentInRequest).forEach(it -> it.requirePresumedFilesIn(territory));
         }
     }
 

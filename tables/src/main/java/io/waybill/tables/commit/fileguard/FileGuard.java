@@ -155,6 +155,17 @@ public final class FileGuard {
         }
     }
 
+    /** The part of {@link #requireNew} that no manifest can answer. It takes no census, so the head's files may be gone. */
+    public static void requireNotRewritten(
+            Lineage table, @Nullable Long headId, Set<String> files, Set<String> removed, long nowMillis) {
+        Branch branch = new Branch(table, headId, Census.of(table, null, nowMillis));
+        Map<String, Event> repeated = repeated(branch, historyOf(table, files), removed);
+        repeated.values().removeIf(event -> event.fate != Fate.REWRITTEN);
+        if (!repeated.isEmpty()) {
+            throw refusal(table, Long.MAX_VALUE, repeated, files.size());
+        }
+    }
+
     /** Refuses files that a branch was lately given, whatever has become of them since. */
     public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
         for (String file : files) {
@@ -228,7 +239,10 @@ public final class FileGuard {
         if (history.isEmpty()) {
             return Map.of();
         }
-        Branch branch = new Branch(table, headId, Census.wholeOf(table, headId, nowMillis));
+        return repeated(new Branch(table, headId, Census.wholeOf(table, headId, nowMillis)), history, removed);
+    }
+
+    private static Map<String, Event> repeated(Branch branch, Map<String, List<Event>> history, Set<String> removed) {
         Map<String, Event> repeated = new LinkedHashMap<>();
         Map<Event, Boolean> rewrites = new HashMap<>();
         Supplier<Set<FileId>> gone =
@@ -308,7 +322,7 @@ public final class FileGuard {
     }
 
     /** A compaction does. An overwrite that adds files may be a copy-on-write update, so it counts too. */
-    private static boolean carriesRowsOver(SnapshotInfo snapshot) {
+    public static boolean carriesRowsOver(SnapshotInfo snapshot) {
         return !snapshot.is(DataOperations.DELETE)
                 && !Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
     }

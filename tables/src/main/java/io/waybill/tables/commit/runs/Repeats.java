@@ -49,6 +49,7 @@ public final class Repeats {
     private static final int MAX_CHAINED_PICKS = 16;
     private static final int MAX_RUNS_IN_A_CHAIN = 1000;
 
+    private final Change change;
     private final List<Addition> additions;
     private final List<String> statisticsFiles;
     private final String principal;
@@ -62,6 +63,8 @@ public final class Repeats {
 
     private final Map<Long, Addition> additionsById = new HashMap<>();
 
+    private boolean supersedes;
+
     /**
      * Where one of a request's snapshots landed before.
      *
@@ -73,6 +76,7 @@ public final class Repeats {
 
     /** @param principal the sender's identity, or empty on an open cluster */
     public Repeats(Change change, String principal) {
+        this.change = change;
         this.additions = change.additions();
         this.statisticsFiles = change.statisticsFiles();
         this.principal = principal;
@@ -146,6 +150,16 @@ public final class Repeats {
                 .map(addition -> earlier(table, addition))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    /** The same, but none if it is a whole rerun that {@linkplain Change#supersedes must land}. It then lands as no run. */
+    public List<Earlier> earlierUnlessSuperseded(Lineage table) {
+        List<Earlier> earlier = earlier(table);
+        supersedes = !earlier.isEmpty()
+                && earlier.size() == additions.size()
+                && earlier.stream().allMatch(it -> it.whole && !adds(it.receipt.snapshotId()))
+                && change.supersedes(table, earlier.getFirst().receipt);
+        return supersedes ? List.of() : earlier;
     }
 
     /** Records the snapshots, which the draft has just added. */
@@ -437,7 +451,9 @@ public final class Repeats {
     }
 
     private Stream<Run> named(Addition addition) {
-        return named(addition.summary(), () -> addition.files().get().added(), principal);
+        return supersedes
+                ? Stream.empty()
+                : named(addition.summary(), () -> addition.files().get().added(), principal);
     }
 
     private static Stream<Run> named(Map<String, String> summary, Supplier<List<String>> files, String principal) {

@@ -1,0 +1,164 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.Lake.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rerun of a transaction with an expiry has deleted files of its first run before the catalog hears of it. */
+@ParameterizedClass
+@CsvSource({"1, false", "2, true", "3, false", "3, true"})
+class ExpiringRerunsTest extends OnOneTable {
+    @Parameter(0)
+    int format;
+
+    @Parameter(1)
+    boolean isCold;
+
+    private DataFile old;
+    private DataFile first;
+    private DataFile again;
+
+    @BeforeEach
+    void appendOne() {
+        recreate(format);
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
+        old = file(table);
+        first = file(table);
+        again = file(table);
+        land(Prepared.append(table, old));
+    }
+
+    @Test
+    void theRerunOfAnAppendLeavesItsRowsOnce() {
+        land(run(append(first)));
+
+        land(run(append(again)));
+
+        Lake.assertHolds(table, old, first);
+        assertThat(table.currentSnapshot().summary())
+                .containsEntry("total-records", "2")
+                .doesNotContainKey("added-records");
+    }
+
+    @Test
+    void theRerunOfAnAppendMayNameTheSameFile() {
+        land(run(append(first)));
+
+        land(run(step(draft -> draft.newFastAppend().appendFile(first))));
+
+        Lake.assertHolds(table, old, first);
+    }
+
+    @Test
+    void everyRerunOfTwoAppendsLeavesTheirRowsOnceThoughOthersCameSince() {
+        DataFile second = file(table);
+        DataFile others = file(table);
+        land(run(append(first).andThen(append(second))));
+        land(Prepared.append(table, others));
+
+        land(run(append(again).andThen(append(file(table)))));
+        land(run(append(again).andThen(append(file(table)))));
+
+        Lake.assertHolds(table, old, first, second, others);
+    }
+
+    @Test
+    void theRerunOfAnOverwriteTakesThePlaceOfTheFirst() {
+        land(run(overwrite(first)));
+
+        land(run(overwrite(again)));
+
+        Lake.assertHolds(table, again);
+    }
+
+    @Test
+    void theRerunOfADeleteAndAnAppendTakesThePlaceOfTheFirst() {
+        Consumer<Table> clear = step(draft -> draft.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
+        land(run(clear.andThen(append(first))));
+
+        land(run(clear.andThen(append(again))));
+
+        Lake.assertHolds(table, again);
+    }
+
+    @Test
+    void aRerunThatWouldKeepTheFirstsRowsBesideItsOwnIsRefused() {
+        DataFile older = file(table);
+        land(Prepared.append(table, older));
+        land(run(step(draft -> draft.newOverwrite().deleteFile(old).addFile(first))));
+
+        assertRefused(run(step(draft -> draft.newOverwrite().deleteFile(older).addFile(again))));
+    }
+
+    @Test
+    void aRerunThatCompactsTheFirstsRowsWithItsOwnIsRefused() {
+        DataFile compacted = file(table);
+        land(run(append(first).andThen(compact(old, first, compacted))));
+
+        assertRefused(run(append(again).andThen(compact(compacted, again, file(table)))));
+    }
+
+    @Test
+    void aRerunThatHasDeletedNothingOfTheHeadIsNotApplied() {
+        land(run(overwrite(first)));
+        table.manageSnapshots()
+                .createTag("kept", table.currentSnapshot().snapshotId())
+                .commit();
+
+        commit(run(overwrite(again)));
+
+        Lake.assertHolds(table, first);
+    }
+
+    private void assertRefused(Prepared rerun) {
+        Reply reply = commit(rerun);
+        assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(422);
+    }
+
+    private Prepared run(Consumer<Table> steps) {
+        if (isCold) {
+            catalog.failOver();
+        }
+        return Prepared.of(table, steps)
+                .then(draft ->
+                        draft.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit());
+    }
+
+    private static Consumer<Table> append(DataFile file) {
+        return step(draft -> draft.newAppend().appendFile(file));
+    }
+
+    private static Consumer<Table> overwrite(DataFile file) {
+        return step(draft -> draft.newOverwrite()
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .addFile(file));
+    }
+
+    private static Consumer<Table> compact(DataFile some, DataFile other, DataFile output) {
+        return step(draft -> draft.newRewrite()
+                .validateFromSnapshot(draft.currentSnapshot().snapshotId())
+                .deleteFile(some)
+                .deleteFile(other)
+                .addFile(output));
+    }
+
+    private static Consumer<Table> step(Function<Table, SnapshotUpdate<?>> plan) {
+        return draft -> {
+            SnapshotUpdate<?> update = plan.apply(draft);
+            update.set("waybill.writer", "nightly");
+            update.set("waybill.writer-sequence", "42");
+            update.commit();
+        };
+    }
+}
