@@ -6,5 +6,5 @@
 - **Fix,** for Waybill's client: a row delta that asks for no validation of history, and whose vectors are all for files that it adds, validates from the head. No earlier commit can have a vector for a new file.
 - **Test:** `UpsertsAfterExpiryTest`.
 - **Cost:** none.
-- **Open for stock sinks** (`alsoFromAStockClient`, expected to fail). It throws before any request. The catalog could only never expire such a table, which then outgrows its metadata file, or show the oldest snapshot
+- **Open for stock sinks** (`aStockClientsUpsertLandsAfterAnExpiry`, expected to fail). It throws before any request. The catalog could only never expire such a table, which then outgrows its metadata file, or show the oldest snapshot
   without its parent, which would let every validation pass over expired commits.

@@ -4,7 +4,7 @@
 - **Showed:** Iceberg 1.9.2's expiry found nothing to remove, while the catalog's removed a snapshot behind a gap. The library cleaned up after that one, and main was unreadable.
 - **Cause:** such an expiry sends a commit without updates, which made no version and so could not set `waybill-head`.
 - **Fix:** from a library before 1.10, that commit sets the tag if the table lacks it. Only then does it make a version.
-- **Test:** `HeadTagTest.andOneThatRemovesNothing`, `noOtherEmptyCommitMakesAVersion`.
+- **Test:** `HeadTagTest.anOldExpiryThatRemovesNothingLeavesTheTag`, `noOtherEmptyCommitMakesAVersion`.
 - **Cost:** any other empty commit of such a library sets the tag too, since it looks the same.
 - **Left:** a table's first such expiry in a transaction. It deletes its files after nothing but a load, and a load cannot write. An expiry that removes only
   refs looks like a user's drop, which must not bring the tag back.

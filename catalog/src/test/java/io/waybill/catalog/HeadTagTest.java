@@ -33,7 +33,7 @@ class HeadTagTest extends OnOneTable {
 
     @ParameterizedTest
     @CsvSource({"1.9.2, 2", "unspecified, 2", "0.14.1, 2", "1.10.0, 1"})
-    void oneThatMeetsAGapLeavesATag(String version, int refs) {
+    void anOldExpiryThatMeetsAGapLeavesTheTag(String version, int refs) {
         table.manageSnapshots().createTag("kept", first).commit();
         retainASecond();
         sweepAfter(Duration.ofSeconds(2));
@@ -48,7 +48,7 @@ class HeadTagTest extends OnOneTable {
 
     /** The library may take the ref that it removed for the branch. */
     @Test
-    void soDoesOneThatRemovesTheSecondRef() {
+    void anOldExpiryThatRemovesTheSecondRefLeavesTheTag() {
         table.manageSnapshots()
                 .createTag("aged", first)
                 .setMaxRefAgeMs("aged", 1)
@@ -62,7 +62,7 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
-    void andOneWhoseTableMayHaveDeletionVectors() {
+    void anOldExpiryWhoseTableMayHaveDeletionVectorsLeavesTheTag() {
         recreate(3);
         appendFour();
 
@@ -73,7 +73,7 @@ class HeadTagTest extends OnOneTable {
 
     /** It may have loaded a gap or a ref that has gone since. */
     @Test
-    void andOneOfAnUnbrokenHistory() {
+    void anOldExpiryOfAnUnbrokenHistoryLeavesTheTag() {
         expire(OLD);
 
         assertTagIsAtHead();
@@ -81,7 +81,7 @@ class HeadTagTest extends OnOneTable {
 
     /** Someone may remove that one before the library looks. */
     @Test
-    void andOneThatLeavesASecondRef() {
+    void anOldExpiryThatLeavesASecondRefLeavesTheTagToo() {
         table.manageSnapshots().createTag("kept", first).commit();
 
         expire(OLD);
@@ -91,18 +91,18 @@ class HeadTagTest extends OnOneTable {
 
     /** It cleans up after any other expiry that overlaps it. */
     @Test
-    void andOneThatRemovesNothing() {
+    void anOldExpiryThatRemovesNothingLeavesTheTag() {
         send(OLD, NOTHING);
 
         assertTagIsAtHead();
     }
 
-    /** So does this one. */
+    /** It too cleans up after any other expiry that overlaps it. */
     @Test
     @ExpectedToFail(
             value = "It looks like a user's drop of the ref, which must not bring the tag back",
             withExceptions = AssertionError.class)
-    void andOneThatRemovesOnlyARef() {
+    void anOldExpiryThatRemovesOnlyARefLeavesTheTag() {
         table.manageSnapshots().createTag("aged", first).commit();
 
         removeRef("aged");
@@ -186,7 +186,7 @@ class HeadTagTest extends OnOneTable {
 
     @Test
     @ExpectedToFail(value = "A metadata file does not show that the tag is due", withExceptions = AssertionError.class)
-    void alsoIfTheTableIsRegisteredMeanwhile() {
+    void theTagComesBackWithMainAfterARegister() {
         expire(OLD);
         removeRef(SnapshotRef.MAIN_BRANCH);
         registerAgain();

@@ -54,7 +54,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    void alsoAfterMoreReplacedVectorsThanTheCatalogReads() {
+    void anExpirySparesLiveVectorsAfterMoreReplacedOnesThanTheCatalogReads() {
         DataFile other = file(table);
         table.newAppend().appendFile(other).commit();
         DeleteFile vector = vector(other, Lake.write(table), 4);
@@ -103,7 +103,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    void alsoIfItCleansUpSchemas() {
+    void anExpiryThatCleansUpSchemasSparesLiveVectors() {
         replaceOneOfTwo();
         table.updateSchema().addColumn("note", Types.StringType.get()).commit();
         append(2);
@@ -117,7 +117,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    void alsoIfAnotherStockExpiryGetsInAhead() {
+    void anExpiryThatAnotherStockOneOvertakesSparesLiveVectors() {
         replaceOneOfTwo();
         append(2);
 
@@ -130,7 +130,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    void alsoIfABranchIsPublishedBeforeItCleansUp() {
+    void anExpirySparesLiveVectorsIfABranchIsPublishedBeforeItCleansUp() {
         replaceOneOfTwo();
         append(1);
         table.newAppend().appendFile(file(table)).toBranch("audit").commit();
@@ -156,7 +156,7 @@ class SharedPuffinFilesTest extends OnOneTable {
 
     @Test
     @ExpectedToFail("Iceberg's expiry also cleans up after the snapshots that another has removed while it ran")
-    void alsoIfTheCatalogsExpiryGetsInAhead() {
+    void anExpiryThatTheCatalogsOvertakesSparesLiveVectors() {
         table.updateProperties()
                 .set("waybill.expire.enabled", "true")
                 .set("history.expire.max-snapshot-age-ms", "60000")
@@ -174,7 +174,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     @ExpectedToFail(
             value = "Iceberg's expiry inside a transaction deletes its files before the catalog hears of it",
             withExceptions = AssertionError.class)
-    void alsoInATransaction() {
+    void anExpiryInATransactionSparesLiveVectors() {
         replaceOneOfTwo();
         append(2);
         Transaction transaction = table.newTransaction();

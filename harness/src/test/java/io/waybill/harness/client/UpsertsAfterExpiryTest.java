@@ -29,7 +29,7 @@ class UpsertsAfterExpiryTest extends OnACluster {
     }
 
     @Test
-    void itLands() {
+    void anUpsertLandsAfterAnExpiry() {
         upsert(client().table(name));
     }
 
@@ -37,7 +37,7 @@ class UpsertsAfterExpiryTest extends OnACluster {
     @ExpectedToFail(
             value = "Iceberg validates a row delta's vectors back to the table's first snapshot",
             withExceptions = ValidationException.class)
-    void alsoFromAStockClient() {
+    void aStockClientsUpsertLandsAfterAnExpiry() {
         upsert(observed);
     }
 
