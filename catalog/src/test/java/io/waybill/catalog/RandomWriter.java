@@ -61,18 +61,19 @@ final class RandomWriter {
     }
 
     /**
-     * Commits up to six steps, of which about one in three transactions has no expiry.
+     * Commits up to five steps in one transaction. Two in three transactions then end with an expiry.
      *
-     * @param rival appends a file from outside the transaction, which must then be made again
+     * @param append adds a file before the transaction begins, as another writer would
      */
-    void transact(Table table, Consumer<DataFile> rival) {
+    void transact(Table table, Consumer<DataFile> append) {
         log.add("|");
+        while (random.nextInt(4) == 0) {
+            append.accept(newFile(table, 0));
+            log.add("append");
+        }
+        table.refresh();
         Transaction transaction = table.newTransaction();
         Table draft = new BaseTable(((HasTableOperations) transaction.table()).operations(), "draft");
-        if (random.nextInt(25) == 0) {
-            rival.accept(newFile(table, 0));
-            log.add("rival");
-        }
         for (int steps = 1 + random.nextInt(5); steps > 0; steps--) {
             if (draft.currentSnapshot() == null) {
                 transaction.newFastAppend().appendFile(newFile(draft, 0)).commit();
@@ -92,7 +93,7 @@ final class RandomWriter {
         transaction.commitTransaction();
     }
 
-    DataFile newFile(Table table, int partition) {
+    private DataFile newFile(Table table, int partition) {
         return DataFiles.builder(table.spec())
                 .withPath(write(table))
                 .withPartitionPath("part=" + partition)
