@@ -400,7 +400,10 @@ public final class Repeats {
         for (Run run : named) {
             Receipt receipt = rule.receiptOf(run);
             if (receipt != null) {
-                rule.requireWhole(run);
+                SnapshotInfo last = table.snapshot(receipt.snapshotId());
+                if (last == null || sourceIdIn(last.summary()) != null) {
+                    rule.requireWhole(run);
+                }
                 Origin first = Origin.of(table, receipt.snapshotId());
                 if (!WriterSteps.wereMade(addition.summary(), first)) {
                     throw Refusal.alreadyCommitted(

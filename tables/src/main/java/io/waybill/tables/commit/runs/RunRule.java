@@ -48,7 +48,7 @@ final class RunRule {
                 .orElse(null);
     }
 
-    /** Refuses a run whose last snapshot the branch has without its first, as after a cherry-pick of the last alone. */
+    /** Refuses a run whose last snapshot may have come to the branch by a cherry-pick, and without its first. */
     void requireWhole(Run run) {
         if (run.kind() == Run.Kind.WRITER
                 && namesOf(run.part()).stream().anyMatch(runs::hasRecordOf)
