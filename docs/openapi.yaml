@@ -156,7 +156,7 @@ paths:
         '404': { $ref: '#/components/responses/Refused' }
         '422':
           $ref: '#/components/responses/Refused'
-          description: The cluster was restored, and the manifest list of main's head is gone.
+          description: The table was restored, undropped or registered, and one of its refs lacks a file.
         5XX: { $ref: '#/components/responses/Unknown' }
 
   /v1/namespaces/{namespace}/tables/{table}/undrop:
@@ -177,7 +177,21 @@ paths:
           description: The name is taken.
         '422':
           $ref: '#/components/responses/Refused'
-          description: An engine has deleted the table's files.
+          description: It was dropped without a purge, and an engine has deleted its files.
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/namespaces/{namespace}/tables/{table}/accept:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    post:
+      operationId: accept
+      summary: Serve a restored, undropped or registered table as it is, without a search for its files
+      parameters:
+        - $ref: '#/components/parameters/Key'
+      responses:
+        '204': { description: The table is served. }
+        '404': { $ref: '#/components/responses/Refused' }
         5XX: { $ref: '#/components/responses/Unknown' }
 
   /v1/catalog:

@@ -4,6 +4,6 @@
 - **Showed:** with `write.metadata.delete-after-commit.enabled` and a backup whose hold had ended, a load named a missing `metadata-location`, also after the takeover.
 - **Cause:** the restored cluster looked only for lists and manifests.
 - **Fix:** after the takeover it also looks for each table's metadata file, and writes a new one if that is gone.
-- **Test:** `BrokenSnapshotsTest.oneThatLacksOnlyItsMetadataFileGetsANewOne`.
+- **Test:** `BrokenSnapshotsTest.aRestoredTableThatLacksOnlyItsMetadataFileGetsANewOne`.
 - **Cost:** one look in storage for each table.
-- **Open:** until then a load names the old file, as it names older snapshots that lack files. Test: `noLoadNamesAMissingMetadataFileBeforeThatEither`.
+- **Open:** until then a load names the old file, as it names older snapshots that lack files. Test: `aRestoredClustersFirstLoadNamesNoMissingMetadataFile`.

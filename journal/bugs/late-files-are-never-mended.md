@@ -4,5 +4,5 @@
 - **Showed:** loads named a missing metadata file, and snapshots without lists.
 - **Cause:** it was recorded as mended when it had only been skipped.
 - **Fix:** it is not recorded until it has its current snapshot.
-- **Test:** `RestoredHeadsTest.oneWhoseFilesComeBackAfterTheTakeoverIsMendedThen`.
+- **Test:** `RestoredHeadsTest.aTableWhoseFilesComeBackAfterTheTakeoverIsMendedThen`.
 - **Cost:** each round of mending looks at such a table's current snapshot again, within the round's time, until it is repaired or dropped.

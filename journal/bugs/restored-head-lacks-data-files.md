@@ -4,7 +4,7 @@
 - **Showed:** the catalog expired the backup's snapshot, left its writer's list and manifests, and later purged the table. After a restore, loads and appends got 200, and 2 of 2 live files were gone.
 - **Cause:** the search assumed that whoever deletes a snapshot's data files deletes its list too.
 - **Fix:** it also looks for 4 live files in each of the 4 newest data manifests, and stops at the first that exists. If none does, loads get 422 and new snapshots 503.
-- **Test:** `RestoredHeadsTest.oneThatHasLostItsDataIsRefusedUntilThatIsBack`.
+- **Test:** `RestoredHeadsTest.aTableThatHasLostItsDataIsRefusedUntilThatIsBack`.
 - **Cost:** for a whole head, each node reads its list once more and one manifest, and looks for one file.
-- **Open:** a head that has lost only some data files (`alsoIfItHasLostOnlySome`). A search of every file was considered and not built. Each node would repeat it after each start while commits wait, and
+- **Open:** a head that has lost only some data files (`aTableThatHasLostOnlySomeOfItsDataIsRefused`). A search of every file was considered and not built. Each node would repeat it after each start while commits wait, and
   a load waits only a second for it. It would also close a table whose old partitions a storage rule deletes, to the very commit that could take them out.

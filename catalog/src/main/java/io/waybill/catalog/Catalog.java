@@ -33,9 +33,8 @@ import io.waybill.catalog.tables.TableReads;
 import io.waybill.catalog.tables.TableWrites;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Chore;
-import io.waybill.catalog.upkeep.HistoryMender;
 import io.waybill.catalog.upkeep.Janitor;
-import io.waybill.catalog.upkeep.RestoredTables;
+import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.catalog.views.Views;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -43,6 +42,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.commit.Refused;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
@@ -96,6 +96,7 @@ public final class Catalog {
     private final Lender lender;
     private final Borrower borrower;
     private final Pipeline pipeline;
+    private final TableChecks checks;
     private final TableWrites writes;
     private final TableReads reads;
     private final Views views;
@@ -114,11 +115,11 @@ public final class Catalog {
         this.borrower = new Borrower(ledger, platform, toOwner);
         Turns turns = new Turns(borrower, platform);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
-        RestoredTables restored = new RestoredTables(ledger, warehouse, new Waits(platform));
-        this.writes = new TableWrites(ledger, decider, pipeline, manifests, restored, platform.random());
-        this.reads = new TableReads(ledger, pipeline, turns, warehouse, restored);
+        this.checks = new TableChecks(ledger, pipeline, warehouse, memory, new Waits(platform));
+        this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
+        this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.views = new Views(ledger, warehouse, platform.random());
-        this.janitor = new Janitor(ledger, pipeline, warehouse);
+        this.janitor = new Janitor(ledger, pipeline, warehouse, checks);
     }
 
     /** The table whose owner should serve a request, or null if any node will do. */
@@ -309,11 +310,8 @@ public final class Catalog {
                         rows -> TableNames.drop(rows, request.table(), request.flag("purgeRequested"), latestMillis()));
             case UNDROP_TABLE ->
                 transact.apply(rows -> TableNames.undrop(
-                        rows,
-                        request.table(),
-                        ledger,
-                        warehouse,
-                        new HistoryMender(ledger, pipeline, warehouse)::mend));
+                        rows, request.table(), ledger, new TableSearch(warehouse, checks.deadlineOfRequest())));
+            case ACCEPT_TABLE -> transact.apply(rows -> checks.accept(rows, request.table()));
             case CREATE_VIEW -> transact.apply(rows -> views.create(rows, request, body.require()));
             case REGISTER_VIEW -> transact.apply(rows -> views.register(rows, request, body.require()));
             case REPLACE_VIEW -> transact.apply(rows -> views.replace(rows, request, body.require()));

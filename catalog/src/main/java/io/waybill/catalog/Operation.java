@@ -32,7 +32,8 @@ public enum Operation {
     DROP_VIEW(true),
     LOOK_UP_KEY(false),
     /** Between nodes only: asks a table's owner for a loan of it. */
-    BORROW(false);
+    BORROW(false),
+    ACCEPT_TABLE(true);
 
     private final boolean mutates;
 

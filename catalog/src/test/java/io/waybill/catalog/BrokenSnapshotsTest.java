@@ -1,7 +1,6 @@
 package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.tables.cleanup.HistoryWalk;
@@ -26,9 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A table that comes back loses its oldest snapshots if their files have been deleted meanwhile. */
+/** A table that comes back loses the older snapshots whose files have been deleted meanwhile. */
 class BrokenSnapshotsTest extends OnOneTable {
     private static final Map<String, String> EPOCH =
             Map.of("spark.sql.streaming.queryId", "query", "spark.sql.streaming.epochId", "1");
@@ -36,7 +34,7 @@ class BrokenSnapshotsTest extends OnOneTable {
     @ParameterizedTest
     @CsvSource({"register, true", "register, false", "undrop, true", "undrop, false", "restore, true", "restore, false"
     })
-    void onlyThoseThatLackTheirListOrAManifestGo(String how, boolean list) {
+    void anOldestSnapshotThatLacksItsListOrAManifestGoesAlone(String how, boolean list) {
         Snapshot broken = append(Map.of());
         table.rewriteManifests().clusterBy(_ -> 0).commit();
         Snapshot after = table.currentSnapshot();
@@ -68,8 +66,68 @@ class BrokenSnapshotsTest extends OnOneTable {
 
         bringBack(how);
 
-        assertThat(table.snapshot(first.snapshotId())).isNull();
-        assertThat(SnapshotUtil.currentAncestorIds(table)).hasSize(3).contains(whole.snapshotId());
+        assertThat(table.snapshot(whole.snapshotId())).isNull();
+        assertThat(table.snapshots()).containsExactly(table.currentSnapshot());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"register", "undrop", "restore"})
+    void aBrokenSnapshotThatWasRolledBackTakesNoneOfMainsAlong(String how) {
+        append(Map.of());
+        Snapshot kept = append(Map.of());
+        Snapshot abandoned = append(Map.of());
+        table.manageSnapshots().rollbackTo(kept.snapshotId()).commit();
+        append(Map.of());
+        catalog.io.deleteFile(abandoned.manifestListLocation());
+
+        bringBack(how);
+
+        assertThat(table.snapshots()).hasSize(3);
+        assertThat(SnapshotUtil.currentAncestorIds(table)).hasSize(3);
+    }
+
+    @Test
+    void aTagKeepsItsHistoryBehindABrokenSnapshot() {
+        Snapshot first = append(Map.of());
+        Snapshot tagged = append(Map.of());
+        table.manageSnapshots().createTag("year-end", tagged.snapshotId()).commit();
+        append(Map.of());
+        Snapshot broken = append(Map.of());
+        Snapshot head = append(Map.of());
+        catalog.io.deleteFile(broken.manifestListLocation());
+
+        bringBack("restore");
+
+        assertThat(table.snapshots()).containsExactly(first, tagged, head);
+    }
+
+    @Test
+    void aSnapshotThatLacksADataFileGoesThoughAnAbandonedChildKeptThatFile() {
+        append(Map.of());
+        DataFile file = Lake.file(table);
+        long broken = land(Prepared.append(table, file)).snapshot().snapshotId();
+        append(Map.of());
+        table.manageSnapshots().rollbackTo(broken).commit();
+        table.newDelete().deleteFile(file).commit();
+        catalog.io.deleteFile(file.location());
+
+        bringBack("restore");
+
+        assertThat(table.snapshots()).containsExactly(table.currentSnapshot());
+    }
+
+    @Test
+    void allTheOldestSnapshotsThatLackAManifestGo() {
+        String manifest = ownManifest(append(Map.of()));
+        IntStream.range(0, 5).forEach(_ -> append(Map.of()));
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
+        table.newAppend().appendFile(Lake.file(table)).commit();
+        append(Map.of());
+        catalog.io.deleteFile(manifest);
+
+        bringBack("restore");
+
+        assertThat(table.snapshots()).hasSize(2);
     }
 
     @ParameterizedTest
@@ -90,12 +148,13 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @CsvSource({"InvalidObjectState, true, 204", "InvalidObjectState, false, 204", "SlowDown, true, 503"})
-    void norDoesAnArchivedTagKeepOneFromBeingUndropped(String error, boolean list, int status) {
+    @CsvSource({"InvalidObjectState, true, 200", "InvalidObjectState, false, 200", "SlowDown, true, 503"})
+    void anUndropLandsWhateverStorageSaysAndOnlyAnArchivedTagIsPassedOver(String error, boolean list, int load) {
         archiveATag(error, list);
         call(Operation.DROP_TABLE, "");
 
-        assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(status);
+        assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(204);
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(load);
     }
 
     @ParameterizedTest
@@ -110,19 +169,23 @@ class BrokenSnapshotsTest extends OnOneTable {
         assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(422);
     }
 
+    /** A register must know every live file of its refs, to keep the table from those that a purge is deleting. */
     @Test
-    @ExpectedToFail(
-            "A register must know every live file of its refs, to keep the table from those that a purge is deleting")
-    void norFromBeingRegistered() {
+    void aRegisterWaitsUntilStorageHasThawedATagsList() {
         archiveATag("InvalidObjectState", true);
+        String body = "{\"name\": \"back\", \"metadata-location\": \"%s\"}"
+                .formatted(catalog.load(NAME.name()).metadataFileLocation());
 
-        bringBack("register");
+        assertThat(call(Operation.REGISTER_TABLE, body).status()).isEqualTo(503);
+
+        catalog.unopenable.clear();
+        assertThat(call(Operation.REGISTER_TABLE, body).status()).isEqualTo(200);
     }
 
     /** A failure that may pass is waited out, since the files of a sink's last commits are what shows their reruns. */
     @ParameterizedTest
     @CsvSource({"InvalidObjectState, 200, 200", "InvalidObjectState, 0, 503", "SlowDown, 200, 503"})
-    void norDoesTheArchivedListOfAnOldFlinkCommit(String error, int days, int status) {
+    void aRegisterPassesOverTheArchivedListOfAnOldFlinkCommit(String error, int days, int status) {
         String archived = append(Map.of(
                         "flink.job-id", "job", "flink.operator-id", "sink", "flink.max-committed-checkpoint-id", "1"))
                 .manifestListLocation();
@@ -144,19 +207,17 @@ class BrokenSnapshotsTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {"register", "undrop"})
-    void aLongHistoryIsNotReadWhileTheRequestWaits(String how) {
+    void theListsOfALongHistoryOfAppendsAreNotRead(String how) {
         for (int i = 0; i < 1001; i++) {
             assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status())
                     .isEqualTo(200);
         }
-        catalog.reads.clear();
+        List<Snapshot> history = catalog.load(NAME.name()).snapshots();
+        history.subList(8, 1000).forEach(it -> catalog.unopenable.put(it.manifestListLocation(), "It was opened"));
 
         bringBack(how);
 
         assertThat(table.snapshots()).hasSize(1001);
-        assertThat(table.snapshots())
-                .filteredOn(it -> catalog.reads.contains(it.manifestListLocation()))
-                .hasSizeLessThan(10);
         assertThat(Footprint.unknown(catalog.ledger.rows(), 1)).hasSize(how.equals("register") ? 1 : 0);
     }
 
@@ -188,12 +249,11 @@ class BrokenSnapshotsTest extends OnOneTable {
                 .run(() -> HistoryWalk.readSome(history.stream().map(SnapshotInfo::of), warehouse, _ -> {}));
 
         assertThat(walk.hasSkippedAny()).isFalse();
-        assertThat(walk.broken()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"register", "undrop", "restore"})
-    void theRunOfOneThatWentDoesNotLandAgain(String how) {
+    void theRunOfABrokenSnapshotDoesNotLandAgain(String how) {
         Snapshot run = append(EPOCH);
         append(Map.of());
         catalog.io.deleteFile(run.manifestListLocation());
@@ -231,13 +291,12 @@ class BrokenSnapshotsTest extends OnOneTable {
         catalog.owner = catalog.newNode(catalog.asRestored());
         catalog.owner.sweep(_ -> true);
 
-        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(422);
     }
 
-    /** The new snapshot would name the missing file too, and no load would say so any more. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void norDoesItAddASnapshotToItUntilTheFileIsBack(boolean standard) throws IOException {
+    void aRestoredTableTakesNoSnapshotUntilItsManifestIsBack(boolean standard) throws IOException {
         String manifest = ownManifest(append(Map.of()));
         append(Map.of());
         Prepared prepared = Prepared.append(table, Lake.file(table));
@@ -249,14 +308,14 @@ class BrokenSnapshotsTest extends OnOneTable {
         catalog.owner = catalog.newNode(catalog.asRestored());
 
         assertThat(send.getAsInt()).isEqualTo(503);
-        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(422);
 
         catalog.io.addFile(manifest, content);
         assertThat(send.getAsInt()).isEqualTo(200);
     }
 
     @Test
-    void oneThatLacksOnlyItsMetadataFileGetsANewOne() {
+    void aRestoredTableThatLacksOnlyItsMetadataFileGetsANewOne() {
         append(Map.of());
         catalog.io.deleteFile(catalog.load(NAME.name()).metadataFileLocation());
 
@@ -269,11 +328,15 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    void oneThatHasLostItsCurrentSnapshotKeepsItsHistoryForWhenItsFilesComeBack() throws IOException {
+    void aTableThatHasLostItsCurrentSnapshotKeepsItsHistoryForWhenItsFilesComeBack() throws IOException {
         Snapshot first = append(Map.of());
         IntStream.range(0, 4).forEach(_ -> append(Map.of()));
         String list = append(Map.of()).manifestListLocation();
         byte[] bytes = catalog.io.newInputFile(list).newStream().readAllBytes();
+        byte[] firstBytes = catalog.io
+                .newInputFile(first.manifestListLocation())
+                .newStream()
+                .readAllBytes();
         catalog.io.deleteFile(first.manifestListLocation());
         catalog.io.deleteFile(list);
         catalog.advance(Duration.ofMinutes(1));
@@ -281,15 +344,13 @@ class BrokenSnapshotsTest extends OnOneTable {
         catalog.owner.sweep(_ -> true);
 
         catalog.io.addFile(list, bytes);
-        catalog.owner = catalog.newNode(catalog.ledger);
+        catalog.io.addFile(first.manifestListLocation(), firstBytes);
 
         assertThat(catalog.load(NAME.name()).snapshots()).hasSize(6);
     }
 
     @Test
-    @ExpectedToFail(
-            "A restored cluster leaves older snapshots alone until it has taken over, since their files may come back")
-    void noLoadNamesOneBeforeTheRestoredClusterHasLooked() {
+    void aRestoredClustersFirstLoadNamesNoBrokenSnapshot() {
         Snapshot broken = append(Map.of());
         append(Map.of());
         catalog.io.deleteFile(broken.manifestListLocation());
@@ -300,8 +361,7 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A restored cluster replaces a lost metadata file only once it has taken over")
-    void noLoadNamesAMissingMetadataFileBeforeThatEither() {
+    void aRestoredClustersFirstLoadNamesNoMissingMetadataFile() {
         append(Map.of());
         String file = catalog.load(NAME.name()).metadataFileLocation();
         catalog.io.deleteFile(file);
@@ -312,8 +372,7 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Of older snapshots, the catalog looks for lists and manifests only")
-    void norOneThatLacksOnlyADataFile() {
+    void aSnapshotThatLacksOnlyADataFileGoes() {
         DataFile file = Lake.file(table);
         long broken = land(Prepared.append(table, file)).snapshot().snapshotId();
         table.newDelete().deleteFile(file).commit();
@@ -325,8 +384,7 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A snapshot whose parent stays is not expired, since that would leave a gap")
-    void norOneThatFollowsAWholeOne() {
+    void aBrokenSnapshotThatFollowsAWholeOneGoes() {
         append(Map.of());
         Snapshot broken = append(Map.of());
         append(Map.of());
@@ -338,7 +396,6 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Before it expires a broken snapshot, an undrop must read the current one")
     void anArchivedHeadKeepsNoTableWithABrokenSnapshotFromBeingUndropped() {
         Snapshot broken = append(Map.of());
         Snapshot head = append(Map.of());
@@ -347,6 +404,7 @@ class BrokenSnapshotsTest extends OnOneTable {
         catalog.unopenable.put(head.manifestListLocation(), "InvalidObjectState");
 
         assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(204);
+        assertThat(catalog.load(NAME.name()).snapshots()).containsExactly(head);
     }
 
     private Snapshot append(Map<String, String> summary) {

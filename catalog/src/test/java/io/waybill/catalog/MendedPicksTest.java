@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** Only a cherry-pick's snapshot tells Iceberg's expiry before 1.10 that the staged one's files are live. */
 class MendedPicksTest extends OnOneTable {
     @Test
-    void aBrokenPickStaysWhileItsSourceDoes() {
+    void aBrokenPickTakesItsSourceAlong() {
         Snapshot first = append();
         table.newAppend().appendFile(Lake.file(table)).stageOnly().commit();
         long staged = Iterables.getLast(table.snapshots()).snapshotId();
@@ -24,7 +24,7 @@ class MendedPicksTest extends OnOneTable {
 
         assertThat(catalog.load(NAME.name()).snapshots())
                 .map(Snapshot::snapshotId)
-                .containsExactlyInAnyOrder(staged, pick.snapshotId(), head.snapshotId());
+                .containsExactly(head.snapshotId());
     }
 
     private Snapshot append() {

@@ -1,7 +1,6 @@
 package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored table whose heads lack files, or get them back. */
 class RestoredHeadsTest extends OnOneTable {
@@ -21,21 +19,27 @@ class RestoredHeadsTest extends OnOneTable {
     private final Snapshot first = land(Prepared.append(table, live)).snapshot();
     private final String manifest = first.allManifests(catalog.io).getFirst().path();
 
-    @Test
-    void aRollbackIsSearchedToo() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void mainCannotBeRolledBackToASnapshotThatLacksAManifest(boolean datedAhead) {
+        String lost = datedAhead ? manifestDatedAhead("main") : manifest;
+        long broken = table.currentSnapshot().snapshotId();
         table.rewriteManifests().clusterBy(_ -> 0).commit();
-        catalog.io.deleteFile(manifest);
+        catalog.io.deleteFile(lost);
         restore();
-        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(200);
-        table.refresh();
 
-        table.manageSnapshots().rollbackTo(first.snapshotId()).commit();
+        Reply rollback = call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [
+                  {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
+                """.formatted(broken));
 
-        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(503);
+        assertThat(rollback.status()).isIn(400, 409);
+        assertThat(catalog.load(NAME.name()).currentSnapshot()).isEqualTo(table.currentSnapshot());
+        assertThat(appendTo("main")).isEqualTo(200);
     }
 
     @Test
-    void oneWhoseFilesComeBackAfterTheTakeoverIsMendedThen() throws IOException {
+    void aTableWhoseFilesComeBackAfterTheTakeoverIsMendedThen() throws IOException {
         catalog.io.deleteFile(catalog.load(NAME.name()).metadataFileLocation());
         byte[] content = takeAway(manifest);
         restore();
@@ -62,7 +66,7 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    void norDoesATableWhoseManifestHasJustComeBack() throws IOException {
+    void aTableWhoseManifestHasJustComeBackTakesNoFileTwice() throws IOException {
         catalog.advance(Duration.ofHours(50));
         byte[] content = takeAway(manifest);
         catalog.failOver();
@@ -72,18 +76,19 @@ class RestoredHeadsTest extends OnOneTable {
         assertThat(call(Operation.APPEND, appendOf(live)).status()).isIn(422, 503);
     }
 
-    /** Its census is whole, but main could be moved to the new snapshot, which no load would search. */
     @Test
-    void aBranchThatLacksAManifestTakesNoSnapshot() {
+    void aTableWhoseBranchLacksAManifestTakesNoSnapshotUntilItIsAccepted() {
         table.manageSnapshots().createBranch("audit").commit();
         table.rewriteManifests().clusterBy(_ -> 0).commit();
         catalog.io.deleteFile(manifest);
         restore();
 
-        assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).put("branch", "audit"))
-                        .status())
-                .isEqualTo(503);
-        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(200);
+        assertThat(appendTo("audit")).isEqualTo(503);
+        assertThat(appendTo("main")).isEqualTo(503);
+
+        assertThat(call(Operation.ACCEPT_TABLE, "").status()).isEqualTo(204);
+        assertThat(appendTo("main")).isEqualTo(200);
+        assertThat(catalog.load(NAME.name()).ref("audit").snapshotId()).isEqualTo(first.snapshotId());
     }
 
     @ParameterizedTest
@@ -96,9 +101,8 @@ class RestoredHeadsTest extends OnOneTable {
         assertThat(appendTo(branch)).isEqualTo(503);
     }
 
-    /** The table's own times follow the writer's for a few seconds. */
     @Test
-    void alsoIfTheRestoreFollowsItAtOnce() {
+    void aHeadThatIsDatedAheadIsSearchedIfTheRestoreFollowsItAtOnce() {
         catalog.io.deleteFile(manifestDatedAhead("main"));
         catalog.advance(Duration.ofSeconds(1));
         catalog.owner = catalog.newNode(catalog.asRestored());
@@ -106,39 +110,35 @@ class RestoredHeadsTest extends OnOneTable {
         assertThat(appendTo("main")).isEqualTo(503);
     }
 
-    @Test
-    void alsoOnceTheTableHasChanged() {
-        catalog.io.deleteFile(manifestDatedAhead("main"));
+    /** A node of an earlier release lets such a commit through. */
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "audit"})
+    void aHeadIsSearchedThoughTheTableHasChangedSinceTheRestore(String branch) {
+        catalog.io.deleteFile(manifestDatedAhead(branch));
         restore();
-        changeAProperty();
+        catalog.advance(Duration.ofHours(1));
+        String change =
+                "{\"requirements\": [], \"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": \"b\"}}]}";
+        TestCatalog.metadata(catalog.other.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), change)));
 
-        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+        assertThat(appendTo(branch)).isEqualTo(503);
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(422);
     }
 
     @Test
-    void alsoThatOfABranch() {
-        catalog.io.deleteFile(manifestDatedAhead("audit"));
-        restore();
-        changeAProperty();
-
-        assertThat(appendTo("audit")).isEqualTo(503);
-    }
-
-    @Test
-    void oneThatHasLostItsDataIsRefusedUntilThatIsBack() throws IOException {
+    void aTableThatHasLostItsDataIsRefusedUntilThatIsBack() throws IOException {
         byte[] content = takeAway(live.location());
         restore();
 
         assertThat(appendTo("main")).isEqualTo(503);
-        await().until(() -> get(Operation.LOAD_TABLE, Map.of()).status() == 422);
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(422);
 
         catalog.io.addFile(live.location(), content);
         assertThat(appendTo("main")).isEqualTo(200);
     }
 
     @Test
-    @ExpectedToFail("A restored cluster stops looking for data files at the first that it finds")
-    void alsoIfItHasLostOnlySome() {
+    void aTableThatHasLostOnlySomeOfItsDataIsRefused() {
         land(Prepared.append(table, Lake.file(table)));
         catalog.io.deleteFile(live.location());
         restore();
@@ -147,7 +147,7 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    void oneThatWasEmptiedHasLostNothing() {
+    void aTableThatWasEmptiedHasLostNothing() {
         table.newDelete().deleteFile(live).commit();
         catalog.io.deleteFile(live.location());
         restore();
@@ -156,27 +156,11 @@ class RestoredHeadsTest extends OnOneTable {
     }
 
     @Test
-    void norHasOneWhoseManifestIsArchived() {
+    void aTableWhoseManifestIsArchivedHasLostNothing() {
         restore();
         catalog.unopenable.put(manifest, "InvalidObjectState");
 
         assertThat(commit(Prepared.append(table)).status()).isEqualTo(200);
-    }
-
-    @Test
-    void aRollbackToASnapshotThatIsDatedAheadIsSearchedToo() {
-        String lost = manifestDatedAhead("main");
-        long ahead = table.currentSnapshot().snapshotId();
-        table.rewriteManifests().clusterBy(_ -> 0).commit();
-        catalog.io.deleteFile(lost);
-        restore();
-        catalog.advance(Duration.ofMinutes(10));
-        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
-                {"requirements": [], "updates": [
-                  {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}
-                """.formatted(ahead)));
-
-        assertThat(appendTo("main")).isEqualTo(503);
     }
 
     private String manifestDatedAhead(String branch) {
@@ -193,13 +177,6 @@ class RestoredHeadsTest extends OnOneTable {
         TestCatalog.metadata(call(Operation.COMMIT_TABLE, request));
         table.refresh();
         return table.snapshot(branch).allManifests(catalog.io).getFirst().path();
-    }
-
-    private void changeAProperty() {
-        catalog.advance(Duration.ofHours(1));
-        String change =
-                "{\"requirements\": [], \"updates\": [{\"action\": \"set-properties\", \"updates\": {\"a\": \"b\"}}]}";
-        assertThat(call(Operation.COMMIT_TABLE, change).status()).isEqualTo(200);
     }
 
     private int appendTo(String branch) {

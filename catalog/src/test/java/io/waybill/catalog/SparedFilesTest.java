@@ -2,7 +2,6 @@ package io.waybill.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +49,6 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -499,25 +496,12 @@ class SparedFilesTest extends OnOneTable {
         catalog.advance(Duration.ofMinutes(1));
         Catalog node = restoredNode();
 
-        Reply refused = await().atMost(Duration.ofMinutes(1))
-                .until(() -> catalog.get(node, Operation.LOAD_TABLE, "old", Map.of()), reply -> reply.status() == 422);
+        Reply refused = catalog.get(node, Operation.LOAD_TABLE, "old", Map.of());
+        assertThat(refused.status()).isEqualTo(422);
         assertThat(TestCatalog.text(refused)).contains(list);
         TestCatalog.metadata(catalog.get(node, Operation.LOAD_TABLE, NAME.name(), Map.of()));
         catalog.io.addFile(list, new byte[1]);
         TestCatalog.metadata(catalog.get(node, Operation.LOAD_TABLE, "old", Map.of()));
-    }
-
-    @Test
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void aRestoredClusterServesLoadsWhileStorageHangs() {
-        catalog.advance(Duration.ofMinutes(1));
-        Catalog node = restoredNode();
-        CompletableFuture<Void> storage = new CompletableFuture<>();
-        catalog.beforeRead = _ -> storage.join();
-
-        TestCatalog.metadata(catalog.get(node, Operation.LOAD_TABLE, "old", Map.of()));
-
-        storage.complete(null);
     }
 
     @Test

@@ -2,9 +2,12 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.Map;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An undrop that is refused leaves a purge on its way, so it must reach every table whose rows are there. */
 class UndropTest {
@@ -32,19 +35,39 @@ class UndropTest {
     }
 
     @Test
-    void oneThatTheCatalogIsToPurgeDoesNot() {
-        fillAndDrop(true);
-        String list = listOf(fillAndDrop(true));
-        catalog.io.deleteFile(list);
+    void anUndropCallsOffThePurgeOfATableThatLacksAFile() {
+        TableMetadata dropped = fillAndDrop(true);
+        catalog.io.deleteFile(listOf(dropped));
 
-        Reply reply = undrop();
+        assertThat(undrop().status()).isEqualTo(204);
 
-        assertThat(reply.status()).isEqualTo(422);
-        assertThat(TestCatalog.text(reply)).contains(list);
+        Reply load = catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of());
+        assertThat(load.status()).isEqualTo(422);
+        assertThat(TestCatalog.text(load)).contains(listOf(dropped));
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner.sweep(_ -> true);
+        assertThat(catalog.files).contains(dropped.metadataFileLocation());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUndropLandsWhileStorageFailsAndItsTableIsServedOnceThatIsOver(boolean purge) {
+        TableMetadata dropped = fillAndDrop(purge);
+        catalog.beforeRead = _ -> {
+            throw new IllegalStateException("SlowDown");
+        };
+
+        assertThat(undrop().status()).isEqualTo(204);
+        assertThat(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of())
+                        .status())
+                .isEqualTo(503);
+
+        catalog.beforeRead = _ -> {};
+        assertThat(catalog.load("t").currentSnapshot()).isEqualTo(dropped.currentSnapshot());
     }
 
     @Test
-    void noneGivesWayToATableThatHasLeft() {
+    void noTableGivesWayToOneThatHasLeft() {
         catalog.create("t", Map.of());
         catalog.send(Operation.UNREGISTER_TABLE, "t", "");
         catalog.io.deleteFile(listOf(fillAndDrop(false)));
@@ -53,7 +76,7 @@ class UndropTest {
     }
 
     @Test
-    void norToAnEarlierVersionOfItself() {
+    void noTableGivesWayToAnEarlierVersionOfItself() {
         String register = "{\"name\": \"t\", \"metadata-location\": \"%s\"}"
                 .formatted(fillAndDrop(true).metadataFileLocation());
         TestCatalog.metadata(catalog.send(Operation.REGISTER_TABLE, "", register));

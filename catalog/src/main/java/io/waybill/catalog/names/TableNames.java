@@ -7,17 +7,19 @@ import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.MissingFiles;
+import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.files.Parallel;
-import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.files.StorageException;
+import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The operations that change only what a table is called. */
 public final class TableNames {
@@ -46,36 +48,37 @@ public final class TableNames {
     }
 
     /**
-     * An engine may have deleted the files itself, as Spark does to purge. That table stays dropped, and gives way to
-     * the last of its name that the catalog is to purge, since nothing else could save that one.
-     *
-     * @param mend takes out the older snapshots that have lost files
+     * The table comes back unchecked, whatever storage says, so an undrop always calls a purge off. Only one that was
+     * dropped without a purge, and is seen to lack a file, stays dropped: its engine has deleted it, as Spark does. It gives
+     * way to the last of its name that the catalog is to purge, since nothing else could save that one.
      */
-    public static Outcome undrop(
-            Transaction transaction,
-            TableIdentifier name,
-            Ledger ledger,
-            Warehouse warehouse,
-            Consumer<TableState> mend) {
+    public static Outcome undrop(Transaction transaction, TableIdentifier name, Ledger ledger, TableSearch search) {
         Parallel.await(ledger.sync()); // No condition covers the time.
         List<Dropped> drops = Dropped.newestFirst(transaction, name);
-        Undoable chosen = undoable(drops.stream(), transaction, ledger)
+        Undoable last = undoable(drops.stream(), transaction, ledger)
                 .orElseThrow(() -> new Refusal(
                         Problem.NO_SUCH_TABLE, "No table was dropped as " + name + " in the last 24 hours"));
-        String missing = MissingFiles.first(chosen.table, warehouse);
-        if (missing != null) {
-            Undoable last = chosen;
-            chosen = undoable(drops.stream().filter(Dropped::purge), transaction, ledger)
-                    .filter(it -> !it.uuid().equalsIgnoreCase(last.uuid()))
-                    .filter(it -> MissingFiles.first(it.table, warehouse) == null)
-                    .orElseThrow(() -> new Refusal(
-                            Problem.UNPROCESSABLE, "Cannot bring back " + name + ": its file " + missing + " is gone"));
-        }
+        String missing = last.drop.purge() ? null : knownMissing(last.table, search);
+        Undoable chosen = missing == null
+                ? last
+                : undoable(drops.stream().filter(Dropped::purge), transaction, ledger)
+                        .filter(it -> !it.uuid().equalsIgnoreCase(last.uuid()))
+                        .orElseThrow(() -> new Refusal(
+                                Problem.UNPROCESSABLE,
+                                "Cannot bring back " + name + ": its file " + missing + " is gone"));
         Names.take(transaction, name, Names.tableRow(chosen.table.id()));
-        mend.accept(chosen.table);
         chosen.drop.undo(transaction);
+        transaction.put(CheckRow.key(chosen.table.id()), CheckRow.unchecked(chosen.drop.atMillis()));
         new Changed(chosen.table.id(), name).record(transaction);
         return Outcome.done();
+    }
+
+    private static @Nullable String knownMissing(TableState table, TableSearch search) {
+        try {
+            return search.missingFromHeads(table.heads());
+        } catch (TableSearch.GaveUp | StorageException | NoRoom _) {
+            return null;
+        }
     }
 
     /** The first of them, if it can still be undone. */

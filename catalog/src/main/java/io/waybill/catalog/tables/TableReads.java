@@ -21,12 +21,12 @@ import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Expirer;
-import io.waybill.catalog.upkeep.RestoredTables;
+import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.MissingFiles;
+import io.waybill.tables.cleanup.ExpiredLists;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.Segment;
@@ -60,14 +60,14 @@ public final class TableReads {
     private final Pipeline pipeline;
     private final Turns turns;
     private final Warehouse warehouse;
-    private final RestoredTables restored;
+    private final TableChecks checks;
 
-    public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, RestoredTables restored) {
+    public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.turns = turns;
         this.warehouse = warehouse;
-        this.restored = restored;
+        this.checks = checks;
     }
 
     public Reply exists(Request request) {
@@ -219,7 +219,7 @@ public final class TableReads {
 
     private boolean namesMissingLists(byte[] file, TableState now) {
         return now.head().snapshotsAdded() > now.list(ListKind.SNAPSHOTS).size()
-                && MissingFiles.amongExpired(
+                && ExpiredLists.areNamedBy(
                         file, new Lineage(now.id(), new Overlay(ledger.rows(), List.of()))::retains, warehouse);
     }
 
@@ -239,21 +239,8 @@ public final class TableReads {
         turns.beforeLoad(request.table(), request.caller().client());
         return pipeline.untilDecided(() -> {
             TableState table = newest(request.table(), withFile);
-            return table == null || !isServable(request.table(), table) ? null : render.apply(table);
+            return table == null ? null : render.apply(table);
         });
-    }
-
-    /** False if its list has gone only because a later version has come. */
-    private boolean isServable(TableIdentifier name, TableState table) {
-        String lost = restored.lostList(table);
-        TableState later = lost == null ? null : newest(name, false);
-        if (lost != null
-                && later != null
-                && later.id() == table.id()
-                && later.refs().equals(table.refs())) {
-            throw new Refusal(Problem.UNPROCESSABLE, RestoredTables.reason(name, lost));
-        }
-        return lost == null;
     }
 
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
@@ -261,6 +248,7 @@ public final class TableReads {
         Parallel.await(ledger.sync());
         List<FormerName> losses = FormerName.of(ledger.rows(), name);
         long tableId = resolve(name);
+        checks.beforeLoad(name, tableId);
         TableState table = withFile ? pipeline.loaded(tableId) : pipeline.committed(tableId);
         if (table == null) {
             throw Names.noSuchTable(name);

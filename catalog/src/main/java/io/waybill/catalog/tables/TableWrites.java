@@ -23,7 +23,7 @@ import io.waybill.catalog.owner.Departure;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.owner.TableChange;
 import io.waybill.catalog.owner.TableChange.Naming;
-import io.waybill.catalog.upkeep.RestoredTables;
+import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
@@ -45,7 +45,6 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
-import io.waybill.tables.state.TableState;
 import io.waybill.tables.validity.DefinitionRules;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,7 +78,7 @@ public final class TableWrites {
     private final Pipeline pipeline;
     private final Snapshots snapshots;
     private final Warehouse warehouse;
-    private final RestoredTables restored;
+    private final TableChecks checks;
     private final RandomGenerator random;
     private final Insistence insistence = new Insistence();
 
@@ -88,14 +87,14 @@ public final class TableWrites {
             Decider decider,
             Pipeline pipeline,
             Manifests manifests,
-            RestoredTables restored,
+            TableChecks checks,
             RandomGenerator random) {
         this.ledger = ledger;
         this.decider = decider;
         this.pipeline = pipeline;
         this.snapshots = new Snapshots(manifests);
         this.warehouse = manifests.warehouse();
-        this.restored = restored;
+        this.checks = checks;
         this.random = random;
     }
 
@@ -169,7 +168,7 @@ public final class TableWrites {
                 .map(it -> new TableChange(
                         it.getKey(), Naming.KEEP, new Append(it.getValue(), mayRebase, random, snapshots, manifests)))
                 .toList();
-        changes.forEach(this::requireWholeIfRestored);
+        awaitChecks(changes);
         return pipeline.commit(new Commit(ticket, request.caller(), confined(request, changes), manifests, false));
     }
 
@@ -207,7 +206,7 @@ public final class TableWrites {
         TableIdentifier name = nameIn(request, body);
         String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
         DeletionLocks marks = new DeletionLocks(ledger);
-        Import file = Import.ofFile(location, warehouse, marks);
+        Import file = Import.ofFile(location, warehouse, marks, checks.deadlineOfRequest());
         Naming naming = flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE;
         long beganMillis = ledger.now();
         try {
@@ -273,21 +272,16 @@ public final class TableWrites {
     }
 
     private Decision commit(Request request, Ticket ticket, List<TableChange> changes, boolean aged) {
-        changes.forEach(this::requireWholeIfRestored);
+        awaitChecks(changes);
         return pipeline.commit(
                 new Commit(ticket, request.caller(), confined(request, changes), new Uploads(warehouse), aged));
     }
 
-    private void requireWholeIfRestored(TableChange change) {
-        if (ledger.restoredAtMillis() != 0
-                && change.naming() == Naming.KEEP
-                && change.change().snapshotId() != null) {
-            Long id = Names.tableId(ledger.rows().get(Names.key(change.name())));
-            TableState table = id == null ? null : pipeline.committed(id);
-            if (table != null) {
-                restored.requireWhole(table, change.change().additions());
-            }
-        }
+    private void awaitChecks(List<TableChange> changes) {
+        checks.beforeCommit(changes.stream()
+                .filter(it -> it.naming() == Naming.KEEP)
+                .map(TableChange::name)
+                .toList());
     }
 
     private List<TableChange> confined(Request request, List<TableChange> changes) {

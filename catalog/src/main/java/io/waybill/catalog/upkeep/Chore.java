@@ -7,5 +7,7 @@ public enum Chore {
     /** Erases dropped tables, and purges their files. */
     DROPS,
     /** Deletes the files of the catalog's that no version names any more. */
-    GARBAGE
+    GARBAGE,
+    /** Searches the files of tables that have come back, and that no request has asked for. */
+    CHECKS
 }

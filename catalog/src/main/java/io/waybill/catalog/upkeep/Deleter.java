@@ -19,6 +19,7 @@ import io.waybill.tables.cleanup.Purge;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.MetadataFiles;
@@ -120,7 +121,7 @@ final class Deleter {
         transaction.delete(Uuids.key(table.definition().metadata().uuid(), tableId));
         transaction.delete(dropped.key());
         transaction.delete(Changed.key(tableId));
-        transaction.delete(HistoryMender.key(tableId));
+        transaction.delete(CheckRow.key(tableId));
         transaction.edit(Footprint.removal(ledger.rows(), tableId));
         transaction.edit(List.of(new Edit.DeleteRange(
                 RowKind.table(tableId).pack(), RowKind.table(tableId).packEnd())));

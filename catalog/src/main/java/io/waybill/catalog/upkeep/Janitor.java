@@ -26,22 +26,28 @@ import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The work that no request waits for: recent metadata files, snapshot expiry, garbage, and the end of dropped tables. */
+/**
+ * Finds the work that no request waits for, which each node does for the tables that it owns, one {@link Chore} at a time.
+ * It decides when a deletion is due, and the {@link Deleter} decides which files that may take.
+ */
 public final class Janitor {
     /** Storage holds a plain Iceberg version of each table that is at most about this much behind. */
     private static final Duration MAX_UNFILED = Duration.ofMinutes(3);
 
     private static final int TABLES_AT_ONCE = 4;
-    private static final Duration MENDING_PER_SWEEP = Duration.ofSeconds(15);
+    private static final int SEARCHES_AT_ONCE = 16;
     private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
     private static final int ROWS_PER_COMMAND = 64;
     /** The owner of this name, which is no table's, removes old deletion locks. */
@@ -54,14 +60,14 @@ public final class Janitor {
     private final Warehouse warehouse;
     private final Deleter deleter;
     private final Expirer expirer;
-    private final HistoryMender mender;
+    private final TableChecks checks;
 
-    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
+    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse, TableChecks checks) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
-        this.mender = new HistoryMender(ledger, pipeline, warehouse);
+        this.checks = checks;
         this.deleter = new Deleter(ledger, pipeline, warehouse);
     }
 
@@ -71,29 +77,28 @@ public final class Janitor {
         if (ledger.possibleLagMillis() > 0 || ledger.standstillMillis() > 0) {
             return; // Garbage and deletion locks would be dated in the past.
         }
-        // A restored cluster's deletions wait, with the rows that list them.
-        if (chore == Chore.UPKEEP) {
-            tendTables(owns);
-        } else if (ledger.mayDeleteFiles()) {
-            attempt(chore == Chore.DROPS ? () -> eraseDropped(owns) : () -> collectGarbage(owns));
-            if (chore == Chore.GARBAGE) {
-                mendRestored(owns);
-            }
+        // Until its takeover a restored cluster deletes nothing, and the operator may be bringing files back.
+        if (chore != Chore.UPKEEP && !ledger.mayDeleteFiles()) {
+            return;
+        }
+        switch (chore) {
+            case UPKEEP -> tendTables(owns);
+            case DROPS -> attempt(() -> eraseDropped(owns));
+            case GARBAGE -> attempt(() -> collectGarbage(owns));
+            case CHECKS -> checkTables(owns);
         }
     }
 
-    /** Not before the takeover, since until then the operator may be bringing files back. */
-    private void mendRestored(Predicate<TableIdentifier> owns) {
-        long deadline = ledger.now() + MENDING_PER_SWEEP.toMillis();
-        run(
-                mender.unmendedSinceRestore().stream()
-                        .filter(table -> owns.test(table.name()))
-                        .toList(),
-                table -> {
-                    if (ledger.now() < deadline) {
-                        mender.mendAfterRestore(table);
-                    }
-                });
+    /** Only a few at once, so that storage has room for the searches that requests wait for. */
+    private void checkTables(Predicate<TableIdentifier> owns) {
+        Queue<Changed> tables = new ConcurrentLinkedQueue<>(checks.unchecked());
+        warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), SEARCHES_AT_ONCE), tables), rest -> {
+            for (Changed table; (table = rest.poll()) != null; ) {
+                if (owns.test(table.name())) {
+                    checks.checkInBackground(table);
+                }
+            }
+        });
     }
 
     private void tendTables(Predicate<TableIdentifier> owns) {

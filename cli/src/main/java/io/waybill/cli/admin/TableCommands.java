@@ -67,6 +67,12 @@ public final class TableCommands {
         remote.done(table + " is back.");
     }
 
+    @Command(description = "Serve a restored, undropped or registered table as it is, though files may be missing.")
+    void accept(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
+        remote.client().post(Names.tablePath(table) + "/accept", Map.of());
+        remote.done(table + " is served as it is.");
+    }
+
     private static JsonNode metadata(Remote remote, String table, int snapshots) {
         return remote.client()
                 .get(Names.tablePath(table) + "/changes?newest=" + snapshots)

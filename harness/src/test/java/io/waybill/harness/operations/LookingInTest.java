@@ -26,6 +26,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -154,6 +155,22 @@ class LookingInTest {
         operator.run("table", "undrop", "depot.crates").output();
 
         assertThat(snapshotOf("crates")).isEqualTo(snapshot);
+    }
+
+    @Test
+    void aTableThatComesBackWithoutAFileIsServedOnceItIsAccepted() throws Exception {
+        commitTwiceAndConflict("kegs");
+        TableIdentifier name = TableIdentifier.of(DEPOT, "kegs");
+        Table table = catalog.loadTable(name);
+        String list = table.currentSnapshot().manifestListLocation();
+        catalog.dropTable(name, true);
+        table.io().deleteFile(list);
+        operator.run("table", "undrop", "depot.kegs").output();
+        assertThatThrownBy(() -> snapshotOf("kegs")).hasMessageContaining(list);
+
+        operator.run("table", "accept", "depot.kegs").output();
+
+        assertThat(snapshotOf("kegs")).isEqualTo(table.currentSnapshot().snapshotId());
     }
 
     @Test

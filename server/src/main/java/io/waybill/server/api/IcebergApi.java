@@ -66,6 +66,7 @@ public final class IcebergApi {
             route("GET " + TABLE + "/changes", Operation.LOAD_CHANGES),
             route("POST " + TABLE + "/unregister", Operation.UNREGISTER_TABLE),
             route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
+            route("POST " + TABLE + "/accept", Operation.ACCEPT_TABLE),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
             route("POST /v1/tables/rename", Operation.RENAME_TABLE),
             route("POST /v1/transactions/commit", Operation.COMMIT_TRANSACTION),

@@ -51,8 +51,13 @@ final class Needs {
                         .map(table -> need(WRITE, table))
                         .toList();
             case CREATE_NAMESPACE -> List.of(need(ADMIN, NamedScopes.namespace(body)));
-            case UPDATE_NAMESPACE, DROP_NAMESPACE, DROP_TABLE, UNDROP_TABLE, UNREGISTER_TABLE, DROP_VIEW ->
-                List.of(need(ADMIN, path));
+            case UPDATE_NAMESPACE,
+                    DROP_NAMESPACE,
+                    DROP_TABLE,
+                    UNDROP_TABLE,
+                    ACCEPT_TABLE,
+                    UNREGISTER_TABLE,
+                    DROP_VIEW -> List.of(need(ADMIN, path));
             case RENAME_TABLE, RENAME_VIEW ->
                 List.of(
                         need(ADMIN, NamedScopes.identifier("source", body)),

@@ -1,169 +1,142 @@
 package io.waybill.tables.cleanup;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
-import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
-import com.fasterxml.jackson.core.filter.TokenFilter;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.EvictingQueue;
-import io.waybill.tables.Refusal;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import com.google.common.base.Strings;
+import com.google.common.hash.BloomFilter;
+import com.google.common.hash.Funnels;
+import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.manifest.AvroFile;
-import io.waybill.tables.manifest.FileEntry;
-import io.waybill.tables.manifest.Manifest;
-import io.waybill.tables.manifest.ManifestListReader;
-import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
-import io.waybill.tables.state.MetadataFiles;
-import io.waybill.tables.state.SnapshotInfo;
-import io.waybill.tables.state.TableState;
-import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.LongPredicate;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.apache.iceberg.util.JsonUtil;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Looks for signs that a table's files were deleted behind the catalog's back. */
-public final class MissingFiles {
-    private static final int LISTS_TO_TRY = 16;
-    private static final int SAMPLES = 4;
+/**
+ * Finds which of many files are gone, for one {@link TableSearch}. It lists the prefixes that they share, and remembers all
+ * that it sees for the next call. A listing only saves requests: a file counts as missing once it has been asked for by name.
+ */
+final class MissingFiles {
+    /** Asking for fewer by name costs no more than a page of a listing. */
+    private static final int FEWEST_FOR_A_LISTING = 8;
 
-    private MissingFiles() {}
+    /** A listing's pages come one after another, so a prefix with more files is split into several that are listed at once. */
+    private static final int MOST_FOR_A_LISTING = 250;
 
-    /** The first and the last few of many lists. */
-    private static final class Ends {
-        private final List<String> first = new ArrayList<>();
-        private final Queue<String> last = EvictingQueue.create(LISTS_TO_TRY);
+    /** A listing ends after this many entries for each file that it seeks, since a directory may be full of others. */
+    private static final int ENTRIES_PER_FILE = 64;
 
-        void add(String list) {
-            (first.size() < LISTS_TO_TRY ? first : last).add(list);
-        }
+    private static final int FIRST_FILTER = 1 << 10;
+    private static final int LAST_FILTER = 1 << 22;
+    private static final double FALSE_POSITIVES = 1e-9;
+    private static final int BYTES_PER_ENTRY = 6;
+    private static final Logger LOG = LoggerFactory.getLogger(MissingFiles.class);
 
-        Stream<String> stream() {
-            return Stream.concat(first.stream(), last.stream());
-        }
+    private final Warehouse warehouse;
+    private final Runnable checkpoint;
+
+    /** The files that were seen to exist. Each filter is four times the one before, so a small table takes little. */
+    private final List<BloomFilter<CharSequence>> seen = new CopyOnWriteArrayList<>();
+
+    private int room;
+    private volatile boolean listingFails;
+
+    private record Prefix(String text, int files) {}
+
+    /** @param checkpoint runs before each request to storage, and may throw to end the search */
+    MissingFiles(Warehouse warehouse, Runnable checkpoint) {
+        this.warehouse = warehouse;
+        this.checkpoint = checkpoint;
     }
 
-    /** Tries each ref's list, manifests and live files. What only an archived file names is taken to exist. */
-    public static @Nullable String first(TableState table, Warehouse warehouse) {
-        List<SnapshotInfo> heads = table.heads();
-        String missing = firstOf(heads.stream().map(SnapshotInfo::manifestList).toList(), warehouse);
-        if (missing != null) {
-            return missing;
-        }
-        Map<String, Manifest> manifests = new ConcurrentSkipListMap<>();
-        warehouse
-                .parallel()
-                .forEach(
-                        heads,
-                        head -> readableManifestsOf(head, warehouse)
-                                .forEach(manifest -> manifests.put(manifest.path(), manifest)));
-        missing = firstOf(List.copyOf(manifests.keySet()), warehouse);
-        return missing != null || !warehouse.checksDataFiles()
-                ? missing
-                : LiveFileSearch.outsideArchives(warehouse).firstMissing(manifests.values());
+    /** The catalog does not look outside the warehouse, so a file there is taken to exist. */
+    static boolean isGone(String file, Warehouse warehouse) {
+        return warehouse.contains(file) && Locations.isStorable(file) && !warehouse.exists(file);
     }
 
-    /**
-     * One of a snapshot's live files if it seems to have lost them all, as in a purge. That is judged by a few files of
-     * each of its newest manifests, so a whole snapshot of any size costs one manifest.
-     */
-    public static @Nullable String ifDataIsGone(SnapshotInfo snapshot, Warehouse warehouse) {
-        if (!warehouse.checksDataFiles()) {
-            return null;
-        }
-        List<Manifest> newest = Reservation.apart(() -> Refusal.orNone(() -> readableManifestsOf(snapshot, warehouse)
-                .filter(manifest -> manifest.isData() && manifest.hasLiveFiles())
-                .sorted(Comparator.comparingLong(Manifest::sequenceNumber).reversed())
-                .limit(SAMPLES)
-                .toList()));
-        String missing = null;
-        for (Manifest manifest : newest) {
-            List<String> files = Refusal.orNone(() -> noneIfArchived(() -> someLiveFilesOf(manifest, warehouse)));
-            if (files.isEmpty() || files.stream().anyMatch(file -> !isGone(file, warehouse))) {
-                return null;
+    /** @param passedOver the failures of storage at which a file is taken to exist */
+    Set<String> among(Collection<String> files, Predicate<StorageException> passedOver) {
+        List<String> sought =
+                files.stream().filter(this::isUnseen).sorted().distinct().toList();
+        List<Prefix> prefixes = new ArrayList<>();
+        // A local directory is read whole, and asking for one file there is cheap.
+        findPrefixes(
+                sought.stream()
+                        .filter(file -> !Locations.canonical(file).startsWith("/"))
+                        .toList(),
+                prefixes);
+        warehouse.parallel().forEach(prefixes, this::list);
+        Set<String> missing = new ConcurrentSkipListSet<>();
+        warehouse.parallel().forEach(sought.stream().filter(this::isUnseen).toList(), file -> {
+            checkpoint.run();
+            try {
+                if (isGone(file, warehouse)) {
+                    missing.add(file);
+                } else {
+                    remember(file);
+                }
+            } catch (StorageException e) {
+                if (!passedOver.test(e)) {
+                    throw e;
+                }
             }
-            missing = files.getFirst();
-        }
+        });
         return missing;
     }
 
-    private static List<String> someLiveFilesOf(Manifest manifest, Warehouse warehouse) {
-        return Reservation.apart(() -> {
-            List<String> files = new ArrayList<>();
-            FileEntry.forEach(manifest, AvroFile.fetch(manifest.path(), warehouse), entry -> {
-                if (entry.isLive() && files.size() < SAMPLES) {
-                    files.add(entry.path());
-                }
-            });
-            return files;
-        });
-    }
-
-    /**
-     * Whether an earlier metadata file names a manifest list that has been deleted. Only snapshots that have left the
-     * table can have lost theirs, and it tries the oldest and the newest few of them. It does so for the catalog's
-     * lists and for the writers' apart, since they are deleted at different times.
-     */
-    public static boolean amongExpired(byte[] metadataFile, LongPredicate isRetained, Warehouse warehouse) {
-        Ends catalogs = new Ends();
-        Ends writers = new Ends();
-        try (JsonParser snapshots = new FilteringParserDelegate(
-                JsonUtil.mapper().createParser(MetadataFiles.open(metadataFile)),
-                new JsonPointerBasedFilter("/snapshots"),
-                TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
-                false)) {
-            snapshots.nextToken();
-            while (snapshots.nextToken() == JsonToken.START_OBJECT) {
-                JsonNode snapshot = JsonUtil.mapper().readTree(snapshots);
-                if (!isRetained.test(snapshot.path("snapshot-id").asLong())) {
-                    String list = snapshot.path("manifest-list").asText();
-                    (Manifests.isCatalogs(list) ? catalogs : writers).add(list);
-                }
-            }
-        } catch (IOException _) {
-            return true;
+    private void findPrefixes(List<String> sorted, List<Prefix> found) {
+        if (sorted.size() < FEWEST_FOR_A_LISTING) {
+            return;
         }
-        return firstOf(Stream.concat(catalogs.stream(), writers.stream()).toList(), warehouse) != null;
+        String shared = Strings.commonPrefix(sorted.getFirst(), sorted.getLast());
+        if (sorted.size() <= MOST_FOR_A_LISTING && warehouse.contains(shared + "-")) {
+            found.add(new Prefix(shared, sorted.size()));
+            return;
+        }
+        sorted.stream()
+                .filter(file -> file.length() > shared.length() && Locations.isStorable(file))
+                .collect(groupingBy(file -> file.codePointAt(shared.length()), TreeMap::new, toList()))
+                .values()
+                .forEach(some -> findPrefixes(some, found));
     }
 
-    /** A registered table may have manifests outside the warehouse, where the catalog does not look. */
-    private static Stream<Manifest> readableManifestsOf(SnapshotInfo snapshot, Warehouse warehouse) {
-        String location = snapshot.manifestList();
-        return snapshot.keyId() != null
-                ? Stream.empty()
-                : noneIfArchived(() -> ManifestListReader.read(location, warehouse.read(location))).stream()
-                        .filter(manifest -> warehouse.contains(manifest.path()));
-    }
-
-    /** No retry reaches a file in an archive. */
-    static <T> List<T> noneIfArchived(Supplier<List<T>> read) {
+    private void list(Prefix prefix) {
+        checkpoint.run();
         try {
-            return read.get();
-        } catch (StorageException e) {
-            if (!e.isArchived()) {
-                throw e;
+            if (!listingFails && Locations.isStorable(prefix.text + "-")) {
+                warehouse.list(prefix.text, ENTRIES_PER_FILE * prefix.files).forEach(this::remember);
             }
-            return List.of();
+        } catch (StorageException e) {
+            listingFails = true;
+            LOG.debug("The search goes on without listings", e);
         }
     }
 
-    static @Nullable String firstOf(List<String> files, Warehouse warehouse) {
-        int index =
-                warehouse.parallel().map(files, file -> isGone(file, warehouse)).indexOf(true);
-        return index < 0 ? null : files.get(index);
+    private boolean isUnseen(String file) {
+        String location = Locations.canonical(file);
+        return seen.stream().noneMatch(filter -> filter.mightContain(location));
     }
 
-    private static boolean isGone(String file, Warehouse warehouse) {
-        return warehouse.contains(file) && !warehouse.exists(file);
+    /** Once the last filter is full, further files are asked for by name, since it would take missing ones for seen. */
+    private synchronized void remember(String file) {
+        int next = FIRST_FILTER << (2 * seen.size());
+        if (room == 0 && next <= LAST_FILTER) {
+            Reservation.take((long) BYTES_PER_ENTRY * next);
+            seen.add(BloomFilter.create(Funnels.stringFunnel(UTF_8), next, FALSE_POSITIVES));
+            room = next;
+        }
+        if (room > 0 && seen.getLast().put(Locations.canonical(file))) {
+            room--;
+        }
     }
 }

@@ -54,8 +54,12 @@ public final class UnfinishedDeletions {
         }
     }
 
+    public boolean isEmpty() {
+        return !hasUnanswered && ofBatches.isEmpty();
+    }
+
     public boolean contains(String file) {
-        return (hasUnanswered || !ofBatches.isEmpty()) && contains(DeletionLocks.hash(file));
+        return !isEmpty() && contains(DeletionLocks.hash(file));
     }
 
     boolean contains(long path) {

@@ -3,6 +3,7 @@ package io.waybill.tables.files;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -27,6 +28,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
@@ -348,6 +350,24 @@ public final class Warehouse {
             // It is gone, as it should be.
         } catch (RuntimeException e) {
             throw new StorageException(location, e);
+        }
+    }
+
+    /**
+     * The first few locations that start with some text, or none if the FileIO cannot list. A FileIO may take the text
+     * for a directory, so a file that is not listed may still exist.
+     */
+    public List<String> list(String prefix, int limit) {
+        requireInside(prefix + "-");
+        try {
+            return io instanceof SupportsPrefixOperations listable
+                    ? Streams.stream(listable.listPrefix(prefix))
+                            .limit(limit)
+                            .map(FileInfo::location)
+                            .toList()
+                    : List.of();
+        } catch (RuntimeException e) {
+            throw new StorageException(prefix, e);
         }
     }
 }

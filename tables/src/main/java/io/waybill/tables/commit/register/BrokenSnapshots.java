@@ -1,6 +1,7 @@
 package io.waybill.tables.commit.register;
 
-import com.google.common.primitives.Longs;
+import static java.util.stream.Collectors.toSet;
+
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.commit.Change;
@@ -9,11 +10,14 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
@@ -21,48 +25,49 @@ import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Expires the snapshots whose files have been deleted, in a table that comes back as it was before they expired. The
- * chain back to a sink's last commit stays, as in {@link Expiry}, or the sink might make that commit again. So
- * does a snapshot whose parent or cherry-picked source stays: before 1.10, Iceberg's expiry takes what main does not
- * reach through those for rolled back, and deletes its live files.
+ * Expires the snapshots that a search found to lack files, in a table that has come back.
+ *
+ * <p>What a ref reaches only through such a snapshot goes with it, be that a parent or a cherry-pick's source. Before
+ * 1.10, Iceberg's expiry takes a snapshot behind a gap for rolled back, and deletes its live files. The chain back to a
+ * sink's last commit stays, as in {@link Expiry}, or the sink might make that commit again.
  */
 public final class BrokenSnapshots implements Change {
-    private final List<Link> found = new ArrayList<>();
+    /** Newest first, so that each comes before those that it leads to. */
+    private final Deque<Link> history = new ArrayDeque<>();
+
+    private final Set<Long> broken = new HashSet<>();
 
     private record Link(
             long id, @Nullable Long parentId, @Nullable Long sourceId) {
         static Link of(SnapshotInfo snapshot) {
-            String source = snapshot.summary().get(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
-            return new Link(snapshot.id(), snapshot.parentId(), source == null ? null : Longs.tryParse(source));
+            return new Link(
+                    snapshot.id(), snapshot.parentId(), snapshot.count(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP));
         }
 
-        boolean leadsToAny(Set<Long> snapshots) {
-            return snapshots.contains(parentId) || snapshots.contains(sourceId);
+        void addTargetsTo(Set<Long> snapshots) {
+            Stream.of(parentId, sourceId).filter(Objects::nonNull).forEach(snapshots::add);
         }
     }
 
     /** @param snapshots all of the table's, oldest first */
-    public BrokenSnapshots(Stream<SnapshotInfo> snapshots, Set<Long> broken, long nowMillis) {
-        if (broken.isEmpty()) {
+    public BrokenSnapshots(Stream<SnapshotInfo> snapshots, Set<Long> lackingFiles, long nowMillis) {
+        if (lackingFiles.isEmpty()) {
             return;
         }
-        Map<String, Integer> brokenBeforeLastCommit = new HashMap<>();
-        Set<Long> staying = new HashSet<>();
+        List<Long> found = new ArrayList<>();
+        Map<String, Integer> foundBeforeLastCommit = new HashMap<>();
         snapshots.forEachOrdered(snapshot -> {
-            sinksOf(snapshot, nowMillis).forEach(sink -> brokenBeforeLastCommit.put(sink, found.size()));
-            Link link = Link.of(snapshot);
-            if (broken.contains(link.id) && !link.leadsToAny(staying)) {
-                found.add(link);
-            } else {
-                staying.add(snapshot.id());
+            sinksOf(snapshot, nowMillis).forEach(sink -> foundBeforeLastCommit.put(sink, found.size()));
+            history.addFirst(Link.of(snapshot));
+            if (lackingFiles.contains(snapshot.id())) {
+                found.add(snapshot.id());
             }
         });
-        int free = brokenBeforeLastCommit.values().stream().reduce(found.size(), Math::min);
-        found.subList(free, found.size()).clear();
+        broken.addAll(found.subList(0, foundBeforeLastCommit.values().stream().reduce(found.size(), Math::min)));
     }
 
     public boolean isEmpty() {
-        return found.isEmpty();
+        return broken.isEmpty();
     }
 
     @Override
@@ -72,14 +77,20 @@ public final class BrokenSnapshots implements Change {
 
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
-        List<Long> named =
-                draft.refs().values().stream().map(SnapshotRef::snapshotId).toList();
-        Set<Long> staying = new HashSet<>();
+        Set<Long> named =
+                draft.refs().values().stream().map(SnapshotRef::snapshotId).collect(toSet());
+        Set<Long> reached = new HashSet<>(named);
+        Set<Long> cutOff = new HashSet<>();
         List<Long> going = new ArrayList<>();
-        for (Link snapshot : found) {
-            (named.contains(snapshot.id) || snapshot.leadsToAny(staying) ? staying : going).add(snapshot.id);
+        for (Link snapshot : history) {
+            if (named.contains(snapshot.id) || (reached.contains(snapshot.id) && !broken.contains(snapshot.id))) {
+                snapshot.addTargetsTo(reached);
+            } else if (broken.contains(snapshot.id) || cutOff.contains(snapshot.id)) {
+                snapshot.addTargetsTo(cutOff);
+                going.add(snapshot.id);
+            }
         }
-        draft.removeSnapshots(going);
+        draft.removeSnapshots(going.reversed());
     }
 
     private static Stream<String> sinksOf(SnapshotInfo snapshot, long nowMillis) {

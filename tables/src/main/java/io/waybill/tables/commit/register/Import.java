@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.TableUuids;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.DeletionLocks;
+import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Once;
@@ -14,10 +15,12 @@ import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Lineage;
@@ -32,7 +35,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.PartitionStatisticsFileParser;
@@ -45,41 +50,54 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a new table from whole Iceberg metadata: a fresh table's, or that of a file that is being registered. */
+/**
+ * Makes a new table from whole Iceberg metadata: a fresh table's, or that of a file that is being registered. It refuses
+ * one whose refs lack a file. If the search for those is out of time, or storage fails it, the table lands unchecked.
+ */
 public final class Import implements Change {
     private final TableMetadata metadata;
     private final Warehouse warehouse;
-    private final DeletionLocks marks;
+    private final DeletionLocks locks;
     private final List<SnapshotInfo> snapshots;
     private final boolean repaired;
+    private final BooleanSupplier isOutOfTime;
+    private final Once<Optional<Set<Long>>> lackingFiles = new Once<>(this::search);
     private @Nullable Once<ImportedFiles> files;
     private @Nullable Once<ImportedHistory> history;
 
-    public Import(TableMetadata metadata, Warehouse warehouse, DeletionLocks marks) {
-        this(metadata, false, warehouse, marks);
+    public Import(TableMetadata metadata, Warehouse warehouse, DeletionLocks locks) {
+        this(metadata, false, warehouse, locks, () -> false);
     }
 
     /** @param repaired whether the metadata differs from its file, so that the table needs a new one */
-    private Import(TableMetadata metadata, boolean repaired, Warehouse warehouse, DeletionLocks marks) {
+    private Import(
+            TableMetadata metadata,
+            boolean repaired,
+            Warehouse warehouse,
+            DeletionLocks locks,
+            BooleanSupplier isOutOfTime) {
+        this.isOutOfTime = isOutOfTime;
         this.metadata = metadata;
         this.repaired = repaired;
         this.warehouse = warehouse;
-        this.marks = marks;
+        this.locks = locks;
         this.snapshots = parentsFirst(metadata);
     }
 
-    public static Import ofFile(String location, Warehouse warehouse, DeletionLocks marks) {
+    public static Import ofFile(
+            String location, Warehouse warehouse, DeletionLocks locks, BooleanSupplier isOutOfTime) {
         String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
         Reservation.takeToParse(json);
         return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {
             boolean repaired = node instanceof ObjectNode object && repair(object);
-            return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, marks);
+            return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, locks, isOutOfTime);
         }));
     }
 
     @Override
     public void prepare(Draft likelyBase) {
         var _ = files(likelyBase);
+        var _ = lackingFiles.get();
         var _ = history(likelyBase);
     }
 
@@ -87,7 +105,8 @@ public final class Import implements Change {
     public void applyTo(Draft draft, Uploads uploads) {
         String file = metadata.metadataFileLocation();
         ImportedFiles read = files(draft);
-        BrokenSnapshots broken = history(draft).broken();
+        BrokenSnapshots broken =
+                new BrokenSnapshots(snapshots.stream(), lackingFiles.get().orElse(Set.of()), draft.nowMillis());
         boolean differs = repaired || !broken.isEmpty();
         if (file != null) {
             // Trino finds a table's newest metadata file by its number, so ours count on from those that it has.
@@ -129,6 +148,11 @@ public final class Import implements Change {
         }
         broken.applyTo(draft, uploads);
         originals.forEach(original -> RunHandover.takeReceipts(draft.lineage(), original));
+        if (lackingFiles.get().isEmpty()) {
+            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.unchecked(draft.nowMillis()));
+        } else if (locks.ledger().restoredAtMillis() != 0) {
+            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(locks.ledger()));
+        }
         if (file != null && differs) {
             draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));
         } else if (file != null) {
@@ -156,22 +180,40 @@ public final class Import implements Change {
         }
     }
 
+    /** The snapshots that lack files, or nothing if the search has not ended. */
+    private Optional<Set<Long>> search() {
+        TableSearch search = new TableSearch(warehouse, isOutOfTime);
+        try {
+            String missing = search.missingFromHeads(heads());
+            if (missing != null) {
+                throw Refusal.badRequest("File " + missing
+                        + " does not exist. The node setting check-data-files=false admits files unchecked");
+            }
+            return Optional.of(search.brokenAmong(snapshots.stream()));
+        } catch (TableSearch.GaveUp | StorageException _) {
+            return Optional.empty();
+        }
+    }
+
+    private List<SnapshotInfo> heads() {
+        return metadata.refs().values().stream()
+                .map(SnapshotRef::snapshotId)
+                .distinct()
+                .map(id -> SnapshotInfo.of(metadata.snapshot(id)))
+                .toList();
+    }
+
     private ImportedFiles files(Draft draft) {
         if (files == null) {
-            List<SnapshotInfo> heads = metadata.refs().values().stream()
-                    .map(SnapshotRef::snapshotId)
-                    .distinct()
-                    .map(id -> SnapshotInfo.of(metadata.snapshot(id)))
-                    .toList();
             files = new Once<>(() -> {
                 String file = metadata.metadataFileLocation();
                 // It was read before the commit began, and only a later deletion stops the commit.
                 if (file != null && !warehouse.exists(file)) {
                     throw Refusal.badRequest("File " + file + " does not exist");
                 }
-                UnfinishedDeletions doomed = marks.unfinished();
+                UnfinishedDeletions doomed = locks.unfinished();
                 Stream.ofNullable(file).forEach(doomed::refuse);
-                return new ImportedFiles(snapshots, heads, draft.nowMillis(), doomed, warehouse);
+                return new ImportedFiles(snapshots, heads(), draft.nowMillis(), doomed, warehouse);
             });
         }
         return files.get();
@@ -179,8 +221,8 @@ public final class Import implements Change {
 
     private ImportedHistory history(Draft draft) {
         if (history == null) {
-            history = new Once<>(() -> new ImportedHistory(
-                    snapshots, Territory.of(metadata), draft.nowMillis(), marks.unfinished(), warehouse));
+            history = new Once<>(
+                    () -> new ImportedHistory(snapshots, Territory.of(metadata), locks.unfinished(), warehouse));
         }
         return history.get();
     }

@@ -3,7 +3,6 @@ package io.waybill.tables.commit.register;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.cleanup.LiveFileSearch;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.files.Locations;
@@ -30,7 +29,7 @@ import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks the manifests of a table that is being registered, and finds in them what its last day's snapshots added and
+ * Reads the manifests of a table that is being registered, and finds in them what its last day's snapshots added and
  * removed. The heads' manifests show what is still live, so of the other snapshots only those that removed files are read.
  */
 final class ImportedFiles {
@@ -40,6 +39,7 @@ final class ImportedFiles {
     private static final int COMMITS_PER_FLINK_SINK = 8;
 
     private final Warehouse warehouse;
+    private final UnfinishedDeletions doomed;
     private final Set<Long> recent = new HashSet<>();
     private final Map<Long, Long> recentBySequence = new HashMap<>();
     private final Map<Long, Set<String>> added = new HashMap<>();
@@ -52,7 +52,7 @@ final class ImportedFiles {
 
     /**
      * @param snapshots oldest first
-     * @param heads those that refs name, whose files must exist
+     * @param heads those that refs name, none of whose files may be doomed
      */
     ImportedFiles(
             List<SnapshotInfo> snapshots,
@@ -61,6 +61,7 @@ final class ImportedFiles {
             UnfinishedDeletions doomed,
             Warehouse warehouse) {
         this.warehouse = warehouse;
+        this.doomed = doomed;
         for (SnapshotInfo snapshot : snapshots) {
             if (snapshot.timestampMillis() > nowMillis - Ledger.KEY_LIFETIME.toMillis()) {
                 recent.add(snapshot.id());
@@ -68,13 +69,7 @@ final class ImportedFiles {
             }
         }
         snapshots.forEach(snapshot -> doomed.refuse(snapshot.manifestList()));
-        Collection<Manifest> manifests = readHeads(heads);
-        manifests.forEach(manifest -> doomed.refuse(manifest.path()));
-        String missing = new LiveFileSearch(warehouse, doomed::refuse).firstMissing(manifests);
-        if (missing != null) {
-            throw Refusal.badRequest("File " + missing
-                    + " does not exist. The node setting check-data-files=false admits files unchecked");
-        }
+        readHeads(heads);
         warehouse.parallel().forEach(worthReading(snapshots), snapshot -> {
             try {
                 readChanges(snapshot);
@@ -114,23 +109,20 @@ final class ImportedFiles {
         return Sets.union(directories, oneByDirectory.keySet());
     }
 
-    /** Returns their manifests. */
-    private Collection<Manifest> readHeads(List<SnapshotInfo> heads) {
+    private void readHeads(List<SnapshotInfo> heads) {
         Map<String, Manifest> manifests = new LinkedHashMap<>();
         warehouse.parallel().map(heads, this::listOf).stream()
                 .flatMap(List::stream)
                 .sorted(Comparator.comparingLong(Manifest::sequenceNumber).reversed())
                 .forEach(manifest -> manifests.putIfAbsent(manifest.path(), manifest));
         manifests.keySet().forEach(warehouse::requireInside);
+        manifests.keySet().forEach(doomed::refuse);
         manifests.keySet().forEach(path -> directories.add(Locations.directoryOf(path)));
         warehouse.parallel().forEach(List.copyOf(manifests.values()), manifest -> {
-            if (mayRead(manifest)) {
+            if (mayRead(manifest) || !doomed.isEmpty()) {
                 noteLive(entriesOf(manifest));
-            } else if (!warehouse.exists(manifest.path())) {
-                throw Refusal.badRequest("File " + manifest.path() + " does not exist");
             }
         });
-        return manifests.values();
     }
 
     private List<SnapshotInfo> worthReading(List<SnapshotInfo> snapshots) {
@@ -170,6 +162,7 @@ final class ImportedFiles {
             if (entry.isLive()) {
                 note(added, entry.snapshotId(), entry);
                 String path = entry.path();
+                doomed.refuse(path);
                 if (oneByDirectory.size() < MAX_FILES) {
                     oneByDirectory.putIfAbsent(Locations.directoryOf(path), path);
                 }

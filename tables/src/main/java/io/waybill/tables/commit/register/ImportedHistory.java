@@ -13,9 +13,10 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Where all the snapshots of a table that is being registered have their files, and which of them have lost some. */
+/** Where all the snapshots of a table that is being registered have their files. */
 final class ImportedHistory {
     private static final int MAX_DIRECTORIES = 10_000;
     /** Each takes two requests to storage, so a longer history would outlast a load balancer's patience. */
@@ -26,30 +27,20 @@ final class ImportedHistory {
     /** A file of the catalog's from each directory that has one, and any other from each outside the territory. */
     private final Map<String, String> samples = new TreeMap<>();
 
+    private final boolean isTooLong;
     private final HistoryWalk walk;
-    private final BrokenSnapshots broken;
     private volatile @Nullable String doomedFile;
 
     /** @param snapshots oldest first */
     ImportedHistory(
-            List<SnapshotInfo> snapshots,
-            Territory territory,
-            long nowMillis,
-            UnfinishedDeletions doomed,
-            Warehouse warehouse) {
+            List<SnapshotInfo> snapshots, Territory territory, UnfinishedDeletions doomed, Warehouse warehouse) {
         this.territory = territory;
         this.doomed = doomed;
-        this.walk = snapshots.size() > MAX_SNAPSHOTS
-                ? HistoryWalk.check(snapshots.stream(), warehouse)
-                : HistoryWalk.readSome(snapshots.stream(), warehouse, this::note);
-        this.broken = new BrokenSnapshots(snapshots.stream(), walk.broken().keySet(), nowMillis);
+        this.isTooLong = snapshots.size() > MAX_SNAPSHOTS;
+        this.walk = HistoryWalk.readSome(isTooLong ? Stream.empty() : snapshots.stream(), warehouse, this::note);
         if (doomedFile != null) {
             doomed.refuse(doomedFile);
         }
-    }
-
-    BrokenSnapshots broken() {
-        return broken;
     }
 
     /** If there was too much, or storage failed, the table may name any file until it has been read in the background. */
@@ -58,7 +49,7 @@ final class ImportedHistory {
             FootprintScan.enter(draft.lineage().rows(), draft.tableId(), draft.definition(), file);
             draft.restOn(Locations.directoryOf(file));
         }
-        if (walk.hasSkippedAny() || samples.size() > MAX_DIRECTORIES) {
+        if (isTooLong || walk.hasSkippedAny() || samples.size() > MAX_DIRECTORIES) {
             Footprint.addUnknown(draft.lineage().rows(), draft.tableId());
         }
         if (walk.metUnreadable()) {

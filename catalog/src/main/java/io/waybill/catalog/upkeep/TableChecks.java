@@ -1,0 +1,256 @@
+package io.waybill.catalog.upkeep;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.waybill.catalog.Waits;
+import io.waybill.catalog.keys.Outcome;
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.Verdict;
+import io.waybill.protocol.Problem;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.TableSearch;
+import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.register.BrokenSnapshots;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.memory.WorkingMemory;
+import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a table that has come back, by a restore, an undrop or a register, from being served until its files have been
+ * found. Such a table is unchecked in its {@link CheckRow}. Its first load or commit starts a {@link TableSearch} and waits
+ * for it, and the {@link Janitor} gets to the tables that nobody asks for.
+ *
+ * <p>A search passes if every ref is whole. It then expires the {@link BrokenSnapshots}, replaces a lost metadata file, and
+ * records that the table is checked, for all nodes and for good. A search that does not pass changes nothing, so the files
+ * can still be brought back.
+ */
+public final class TableChecks {
+    /** How long a load or commit waits for a search. Waybill's client gives a silent node ten seconds. */
+    private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    /** How long a register or an undrop searches by itself, before it lets the table in unchecked. */
+    private static final Duration TIME_IN_A_REQUEST = Duration.ofSeconds(5);
+
+    private static final int MAX_REMEMBERED = 100_000;
+    private static final Finding CHECKED = new Finding(null);
+    private static final Logger LOG = LoggerFactory.getLogger(TableChecks.class);
+
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Warehouse warehouse;
+    private final WorkingMemory memory;
+    private final Waits waits;
+    private final Map<Long, CompletableFuture<Finding>> running = new ConcurrentHashMap<>();
+
+    /** By table. While that one file is still gone, another search would be wasted. */
+    private final Cache<Long, Failure> failures = Caffeine.newBuilder()
+            .maximumSize(MAX_REMEMBERED)
+            .executor(Runnable::run)
+            .build();
+
+    /** @param missingFile one that a ref lacks, or null if the table is checked */
+    private record Finding(@Nullable String missingFile) {}
+
+    private record Failure(long version, String missingFile) {}
+
+    public TableChecks(Ledger ledger, Pipeline pipeline, Warehouse warehouse, WorkingMemory memory, Waits waits) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.warehouse = warehouse;
+        this.memory = memory;
+        this.waits = waits;
+    }
+
+    /** Returns once the table is checked. If it lacks a file the load gets 422, since trying again will not help. */
+    public void beforeLoad(TableIdentifier name, long tableId) {
+        if (!CheckRow.isChecked(ledger, tableId)) {
+            awaitChecks(List.of(new Changed(tableId, name)), reason -> new Refusal(Problem.UNPROCESSABLE, reason));
+        }
+    }
+
+    /**
+     * The same with 503, which leaves the commit's key free for when the file is back. A node that lags may let a commit
+     * through, but the table stays unchecked, so that hides nothing from a load.
+     */
+    public void beforeCommit(List<TableIdentifier> names) {
+        // The pipeline catches up before it takes a name to be free, and would then find a table that is just back.
+        if (names.stream().anyMatch(name -> ledger.rows().get(Names.key(name)) == null)) {
+            Parallel.await(ledger.sync());
+        }
+        List<Changed> tables = new ArrayList<>();
+        for (TableIdentifier name : names) {
+            Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+            if (tableId != null && !CheckRow.isChecked(ledger, tableId)) {
+                tables.add(new Changed(tableId, name));
+            }
+        }
+        if (!tables.isEmpty()) {
+            awaitChecks(tables, UnavailableException::new);
+        }
+    }
+
+    /** Takes an operator's word that a table is to be served as it is. A search that is under way then ends. */
+    public Outcome accept(Transaction transaction, TableIdentifier name) {
+        Long tableId = Names.tableId(transaction.get(Names.key(name)));
+        if (tableId == null) {
+            throw Names.noSuchTable(name);
+        }
+        transaction.put(CheckRow.key(tableId), CheckRow.checked(ledger));
+        return Outcome.done();
+    }
+
+    /** Says when a register or an undrop that begins now has searched for long enough. */
+    public BooleanSupplier deadlineOfRequest() {
+        long deadline = waits.platform().nanoTime() + TIME_IN_A_REQUEST.toNanos();
+        return () -> waits.platform().nanoTime() - deadline > 0;
+    }
+
+    List<Changed> unchecked() {
+        List<Changed> tables = new ArrayList<>();
+        if (CheckRow.mayAnyBeUnchecked(ledger)) {
+            Namespaces.forEach(
+                    ledger.rows(),
+                    namespace -> Names.forEachTable(ledger.rows(), namespace, (name, id) -> {
+                        if (!CheckRow.isChecked(ledger, id)) {
+                            tables.add(new Changed(id, name));
+                        }
+                    }));
+        }
+        return tables;
+    }
+
+    /** Whatever stops one table's search must not stop those of the others. */
+    void checkInBackground(Changed table) {
+        try {
+            var _ = Parallel.await(search(table.name(), table.tableId()));
+        } catch (RuntimeException e) {
+            LOG.warn("A search failed and will be tried again: {}", MetadataJson.quote(e.toString()));
+        }
+    }
+
+    private void awaitChecks(List<Changed> tables, Function<String, RuntimeException> refusal) {
+        List<CompletableFuture<Finding>> searches =
+                tables.stream().map(it -> search(it.name(), it.tableId())).toList();
+        waits.whileWanted(
+                PATIENCE,
+                CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new)),
+                "the search for the files of a table that has come back. That goes on, so try again");
+        for (int i = 0; i < tables.size(); i++) {
+            String missing = Parallel.await(searches.get(i)).missingFile;
+            if (missing != null) {
+                throw refusal.apply(reason(tables.get(i).name(), missing));
+            }
+        }
+    }
+
+    /** A node runs one search for a table at a time, and it outlives the request that starts it. */
+    private CompletableFuture<Finding> search(TableIdentifier name, long tableId) {
+        CompletableFuture<Finding> own = new CompletableFuture<>();
+        CompletableFuture<Finding> earlier = running.putIfAbsent(tableId, own);
+        if (earlier != null) {
+            return earlier;
+        }
+        return own.completeAsync(
+                () -> {
+                    try {
+                        return memory.run(() -> pipeline.untilDecided(() -> tryToCheck(name, tableId)));
+                    } catch (NoRoom | Refusal e) {
+                        // Neither says anything about the request that waits, which must not be refused for good.
+                        throw new UnavailableException(
+                                "The files of " + name + " cannot be searched: " + e.getMessage());
+                    } finally {
+                        running.remove(tableId);
+                    }
+                },
+                waits.platform());
+    }
+
+    /** Returns null if the table changed meanwhile. */
+    private @Nullable Finding tryToCheck(TableIdentifier name, long tableId) {
+        Parallel.await(ledger.sync());
+        Transaction basis = new Transaction(ledger.rows());
+        var _ = basis.get(CheckRow.key(tableId));
+        if (CheckRow.isChecked(ledger, tableId)) {
+            return CHECKED;
+        }
+        TableState table = pipeline.committed(tableId);
+        if (table == null || !Objects.equals(Names.tableId(basis.get(Names.key(name))), tableId)) {
+            throw new UnavailableException("The table has lost the name " + name + " before it was checked");
+        }
+        Failure known = failures.getIfPresent(tableId);
+        if (known != null && known.version == table.head().version() && !warehouse.exists(known.missingFile)) {
+            return new Finding(known.missingFile);
+        }
+        TableSearch search =
+                new TableSearch(warehouse, () -> !basis.conditions().stream().allMatch(it -> it.holds(ledger.rows())));
+        try {
+            String missing = search.missingFromHeads(table.heads());
+            if (missing != null) {
+                failures.put(tableId, new Failure(table.head().version(), missing));
+                LOG.warn("{}", MetadataJson.quote(reason(name, missing)));
+                return new Finding(missing);
+            }
+            return mend(name, table, search.brokenAmong(snapshots(table)), basis) ? CHECKED : null;
+        } catch (TableSearch.GaveUp _) {
+            return null;
+        }
+    }
+
+    /** Returns whether the table is now recorded as checked. */
+    private boolean mend(TableIdentifier name, TableState table, Set<Long> lackingFiles, Transaction basis) {
+        BrokenSnapshots broken = new BrokenSnapshots(snapshots(table), lackingFiles, ledger.now());
+        String file = table.head().file();
+        // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
+        Change change = broken.isEmpty() ? (_, _) -> {} : broken;
+        if (!broken.isEmpty() || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
+            TableState mended = pipeline.maintain(table.id(), change, basis.conditions());
+            if (mended == null) {
+                return false;
+            }
+            LOG.warn(
+                    "Table {} came back with files missing. It has a new version, without {} older snapshots",
+                    MetadataJson.quote(name.toString()),
+                    table.list(ListKind.SNAPSHOTS).size()
+                            - mended.list(ListKind.SNAPSHOTS).size());
+        }
+        basis.put(CheckRow.key(table.id()), CheckRow.checked(ledger));
+        return Parallel.await(ledger.propose(basis.command(null))) instanceof Verdict.Applied;
+    }
+
+    private static Stream<SnapshotInfo> snapshots(TableState table) {
+        return table.list(ListKind.SNAPSHOTS).streamFrom(0).map(SnapshotInfo::of);
+    }
+
+    private static String reason(TableIdentifier name, String missing) {
+        return ("Table %s has come back without its file %s. Bring its files back, register a later metadata file over"
+                        + " it, drop it, or have it served as it is with `waybill table accept`")
+                .formatted(name, missing);
+    }
+}

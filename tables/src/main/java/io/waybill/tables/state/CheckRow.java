@@ -1,0 +1,52 @@
+package io.waybill.tables.state;
+
+import com.google.common.primitives.Longs;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The row that says whether a table's files have been searched since it came back. It holds the time of the restore
+ * after which they were, so a restore leaves every table unchecked without writing a row. An undrop or a register writes
+ * a negative number. In a cluster that was never restored, a table without the row is checked.
+ */
+public final class CheckRow {
+    private CheckRow() {}
+
+    public static byte[] key(long tableId) {
+        return prefix().number(tableId).pack();
+    }
+
+    public static boolean isChecked(Ledger ledger, long tableId) {
+        byte[] row = ledger.rows().get(key(tableId));
+        return (row == null ? 0 : Longs.fromByteArray(row)) == ledger.restoredAtMillis();
+    }
+
+    public static byte[] checked(Ledger ledger) {
+        return Longs.toByteArray(ledger.restoredAtMillis());
+    }
+
+    /** @param sinceMillis tells this return from an earlier one, whose search must not count */
+    public static byte[] unchecked(long sinceMillis) {
+        return Longs.toByteArray(-1 - sinceMillis);
+    }
+
+    /** False if every table is known to be checked. */
+    public static boolean mayAnyBeUnchecked(Ledger ledger) {
+        return ledger.restoredAtMillis() != 0 || anyIsNegative(ledger.rows());
+    }
+
+    private static boolean anyIsNegative(Rows rows) {
+        AtomicBoolean found = new AtomicBoolean();
+        rows.scan(prefix().pack(), prefix().packEnd(), (_, row) -> {
+            found.set(Longs.fromByteArray(row) < 0);
+            return !found.get();
+        });
+        return found.get();
+    }
+
+    private static Packer prefix() {
+        return new Packer().tag('r');
+    }
+}
