@@ -2,8 +2,12 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +90,27 @@ class UndropTest {
         catalog.io.deleteFile(list);
 
         assertThat(undrop().status()).isEqualTo(422);
+    }
+
+    @Test
+    void theLoserOfTwoUndropsHearsThatTheNameIsTaken() {
+        fillAndDrop(true);
+        fillAndDrop(true);
+        AtomicBoolean overtaken = new AtomicBoolean();
+        Rows rows = Reflection.newProxy(Rows.class, (_, method, arguments) -> {
+            Object result = method.invoke(catalog.ledger.rows(), arguments);
+            if (method.getName().equals("scan") && ((byte[]) arguments[0])[0] == 'x' && !overtaken.getAndSet(true)) {
+                assertThat(undrop().status()).isEqualTo(204);
+            }
+            return result;
+        });
+        Catalog slow = catalog.newNode(Reflection.newProxy(
+                Ledger.class,
+                (_, method, arguments) ->
+                        method.getName().equals("rows") ? rows : method.invoke(catalog.ledger, arguments)));
+
+        assertThat(slow.handle(catalog.request(Operation.UNDROP_TABLE, "t", "")).status())
+                .isEqualTo(409);
     }
 
     private TableMetadata fillAndDrop(boolean purge) {

@@ -93,9 +93,14 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         return isOlderThan(RETENTION, atMillis, tableId, ledger);
     }
 
+    /** That the table has been neither undropped nor erased. */
+    Condition isPending() {
+        return new Condition.StartsWith(key(), new byte[0]);
+    }
+
     /** Rules an undrop out, however long it has been on its way. Only then may the table's files go. */
     public void makeFinal(Transaction transaction) {
-        transaction.require(new Condition.StartsWith(key(), new byte[0]));
+        transaction.require(isPending());
         transaction.put(finalKey(tableId), new Packer().flag(purge).pack());
         transaction.delete(Footprint.unknownKey(tableId)); // Nothing needs to know its files any more.
     }
@@ -133,7 +138,10 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
                 ? prefix(name).pack()
                 : new Packer().raw(latest.key()).tag(0).pack();
         transaction.require(new Condition.Empty(after, prefix(name).packEnd()));
-        return latest != null && transaction.exists(latest.key()) ? all.reversed() : List.of();
+        if (latest != null) {
+            transaction.require(latest.isPending());
+        }
+        return all.reversed();
     }
 
     public static void forEach(Rows rows, Consumer<Dropped> visitor) {

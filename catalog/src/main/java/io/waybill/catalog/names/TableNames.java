@@ -83,8 +83,9 @@ public final class TableNames {
 
     /** The first of them, if it can still be undone. */
     private static Optional<Undoable> undoable(Stream<Dropped> drops, Transaction transaction, Ledger ledger) {
-        return drops.findFirst()
-                .filter(drop -> transaction.exists(drop.key()) && drop.canBeUndone(transaction, ledger))
+        Optional<Dropped> first = drops.findFirst();
+        first.ifPresent(drop -> transaction.require(drop.isPending()));
+        return first.filter(drop -> drop.canBeUndone(transaction, ledger))
                 .flatMap(drop -> Optional.ofNullable(TableState.read(ledger, drop.tableId(), null))
                         .map(table -> new Undoable(drop, table)));
     }
