@@ -251,9 +251,9 @@ class TableChecksTest extends OnOneTable {
     private FileIO listing(Function<String, Stream<String>> files) {
         return Reflection.newProxy(SupportsPrefixOperations.class, (_, method, arguments) -> {
             if (method.getName().equals("listPrefix")) {
-                Iterable<FileInfo> found =
-                        files.apply((String) arguments[0]).map(file -> new FileInfo(file, 1, 0))::iterator;
-                return found;
+                return (Iterable<FileInfo>) () -> files.apply((String) arguments[0])
+                        .map(file -> new FileInfo(file, 1, 0))
+                        .iterator();
             }
             try {
                 return method.invoke(catalog.io, arguments);

@@ -98,7 +98,7 @@ public final class Import implements Change {
     public void prepare(Draft likelyBase) {
         var _ = files(likelyBase);
         var _ = lackingFiles.get();
-        var _ = history(likelyBase);
+        var _ = history();
     }
 
     @Override
@@ -121,7 +121,7 @@ public final class Import implements Change {
         List<Lineage> originals = snapshots.isEmpty() ? List.of() : draft.originals();
         addSnapshots(draft, read, originals);
         if (file != null) {
-            history(draft).enter(draft);
+            history().enter(draft);
             read.directories().forEach(draft::restOn);
             Stream.of(
                             Stream.of(file),
@@ -219,7 +219,7 @@ public final class Import implements Change {
         return files.get();
     }
 
-    private ImportedHistory history(Draft draft) {
+    private ImportedHistory history() {
         if (history == null) {
             history = new Once<>(
                     () -> new ImportedHistory(snapshots, Territory.of(metadata), locks.unfinished(), warehouse));
