@@ -20,7 +20,7 @@ in one process, while this one samples, since a round costs about 0.2 s.
 After the fixes, 1,000 rounds passed.
 
 **Not refused.** PyIceberg cannot load a table whose statistics have a blob type that it does not know. The spec allows any
-type, so a refusal would stop a legal writer to spare a reader.
+type, so a refusal would stop a legal writer to spare a reader. It was refused for one release, and [now lands](other-writers.md#statistics) without listing that blob.
 
 **Registering.** It was judged as a creation, which shut out tables that work elsewhere: one that began in version 1 and
 used a partition field's id twice, or one with `history.expire.max-snapshot-age-ms=90 days`. A commit can correct a property, but only

@@ -133,6 +133,37 @@ class LostRowsTest extends OnOneTable {
         assertHolds(table, olderDataStays ? List.of(files.get(0), files.get(2)) : List.of(files.get(2)));
     }
 
+    /** Format version 1 lets a list leave its counts out, which must not pass for an empty table. */
+    @ParameterizedTest
+    @CsvSource({"true, 200", "false, 409"})
+    void anOverwriteWithoutCountsMayDropFilesOnlyIfItLeavesNone(boolean leavesNone, int status) {
+        recreate(1);
+        land(Prepared.append(table, file(table)));
+        Prepared overwrite = Prepared.append(table, file(table));
+        AvroEdits.edit(catalog.io, overwrite.snapshot().manifestListLocation(), list -> {
+            list.getFirst().put("added_files_count", null);
+            list.subList(leavesNone ? 0 : 1, 2).clear();
+        });
+        ObjectNode request = overwrite.request();
+        snapshotIn(request).putObject("summary").put("operation", "overwrite");
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(status);
+    }
+
+    /** ClickHouse answers a count of rows from the total. */
+    @Test
+    void aRebasedAppendWithoutCountsAddsItsRowsToTheTotal() {
+        List<DataFile> files = Lake.files(table, 2);
+        ObjectNode slow = Prepared.append(table, files.get(1)).request();
+        snapshotIn(slow).withObject("summary").retain("operation");
+        land(Prepared.append(table, files.get(0)));
+
+        assertThat(TestCatalog.metadata(call(Operation.COMMIT_TABLE, slow))
+                        .currentSnapshot()
+                        .summary())
+                .containsEntry("total-records", "2");
+    }
+
     @Test
     void anUncountedDeleteFileCannotGoWhileItsDataStays() {
         DataFile file = file(table);

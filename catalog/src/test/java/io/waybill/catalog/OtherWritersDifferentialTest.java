@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.MoreExecutors;
 import io.waybill.catalog.ForeignWriter.Habit;
 import java.io.IOException;
 import java.io.InputStream;
@@ -51,7 +52,7 @@ class OtherWritersDifferentialTest {
     private final List<String> born = new ArrayList<>();
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("seeds", 32));
+        return IntStream.range(0, Integer.getInteger("seeds", 48));
     }
 
     @ParameterizedTest
@@ -190,6 +191,7 @@ class OtherWritersDifferentialTest {
         return Streams.stream(new BaseTable(new Prepared(table, catalog.io), "t")
                         .newScan()
                         .filter(filter)
+                        .planWith(MoreExecutors.newDirectExecutorService())
                         .planFiles())
                 .sorted(Comparator.comparingInt(task -> born.indexOf(task.file().location())))
                 .toList();

@@ -95,17 +95,33 @@ public final class WrittenSchema {
      */
     private static void requirePartition(String location, Schema entry, PartitionSpec spec) {
         List<Integer> written = ids(entry).partition;
-        // A surplus field shows a manifest of another spec, whose equality deletes would reach too far.
-        boolean matches = ids(entry).valuedFields <= spec.fields().size();
+        boolean matches = true;
         for (int i = 0; i < spec.fields().size(); i++) {
             PartitionField field = spec.fields().get(i);
             matches &= field.transform().isVoid() || (i < written.size() && written.get(i) == field.fieldId());
         }
         if (!matches) {
-            throw Refusal.badRequest("The partition fields of %s have the ids %s, and those of its spec %d have %s"
-                    .formatted(
-                            location, written, spec.specId(), Lists.transform(spec.fields(), PartitionField::fieldId)));
+            throw otherSpec(location, entry, spec);
         }
+    }
+
+    /**
+     * Refuses a manifest that has more partition fields than the spec under which it is listed. Readers ignore those, which
+     * does no harm to data files, and Paimon lists its own under a table's first spec whatever theirs is.
+     */
+    public static void requireNoSurplus(AvroFile manifest, PartitionSpec spec) {
+        if (ids(manifest.schema()).valuedFields > spec.fields().size()) {
+            throw otherSpec(manifest.location(), manifest.schema(), spec);
+        }
+    }
+
+    private static Refusal otherSpec(String location, Schema entry, PartitionSpec spec) {
+        return Refusal.badRequest("The partition fields of %s have the ids %s, and those of its spec %d have %s"
+                .formatted(
+                        location,
+                        ids(entry).partition,
+                        spec.specId(),
+                        Lists.transform(spec.fields(), PartitionField::fieldId)));
     }
 
     private static void requireFields(AvroFile file, List<Integer> needed) {

@@ -3,7 +3,6 @@ package io.waybill.tables.commit.delta;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.HashMultimap;
-import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
@@ -26,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotSummary;
 
 /**
@@ -109,7 +109,7 @@ public record Delta(
         }
         requireConsistent(snapshot, list, added, removed);
         requireNoneBorrowed(snapshot, created);
-        DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
+        DeletionVectors.requireOneForEachFile(snapshot, added, entries, () -> carried, manifests);
         NeededDeletes needed = NeededDeletes.among(removed, added, parentList, manifests);
         // A snapshot that is not exact cannot be written again, and so keeps its sizes.
         Map<String, Long> sizes = new HashMap<>();
@@ -195,12 +195,17 @@ public record Delta(
                         .formatted(snapshot.id()));
     }
 
-    /** Nobody can read a manifest whose partition spec has been removed. */
+    /** Nobody can read a manifest whose partition spec has been removed, and deletes reach other files under another spec. */
     void requireSpecsIn(Definition table) {
-        for (Manifest manifest : Lists.transform(created, Contents::manifest)) {
-            if (table.metadata().spec(manifest.partitionSpecId()) == null) {
+        for (Contents own : created) {
+            Manifest manifest = own.manifest();
+            PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());
+            if (spec == null) {
                 throw Refusal.conflict("The table has no partition spec %d, which %s uses"
                         .formatted(manifest.partitionSpecId(), manifest.path()));
+            }
+            if (!manifest.isData() && !own.entries().stream().allMatch(FileEntry::isVector)) {
+                WrittenSchema.requireNoSurplus(own.file(), spec);
             }
         }
     }

@@ -74,7 +74,7 @@ final class StaleLists {
 
     /** One that keeps counts and removes no file by them has found the table empty, and does not mean to empty it. */
     private static boolean emptiesTable(SnapshotInfo snapshot, List<Manifest> list) {
-        return Delta.liveFiles(list) == 0
+        return list.stream().noneMatch(Manifest::hasLiveFiles)
                 && (snapshot.is(DataOperations.DELETE) || snapshot.is(DataOperations.OVERWRITE))
                 && !keepsCounts(snapshot);
     }
