@@ -16,6 +16,7 @@ import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.protocol.Keys;
+import io.waybill.protocol.Problem;
 import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.Arrays;
@@ -200,47 +201,113 @@ class CleanUpStatusTest extends OnOneTable {
     }
 
     @Test
-    void aFileThatLandedOverADayAgoInARequestThatIsMalformed() {
+    void aMalformedRequestKeepsItsFilesOnceTheTableIsADayOld() {
         land(Prepared.append(table, live));
-        catalog.advance(Duration.ofHours(26));
-
-        assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
-                .isEqualTo(422);
+        catalog.advance(Duration.ofHours(22));
         assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(file(table))))
+                .isEqualTo(400);
+
+        catalog.advance(Duration.ofHours(4));
+
+        assertCannotTell(call(Operation.APPEND, appendOf(live).put("brnach", "x")), "no field brnach");
+        assertCannotTell(call(Operation.APPEND, appendOf(file(table)).put("brnach", "x")), "no field brnach");
+        assertThat(call(Operation.APPEND, "{\"brnach\": \"x\"}").status())
+                .as("a request without files")
                 .isEqualTo(400);
     }
 
     @Test
-    void norBesideAMissingFileOrAfterARename() {
+    void aTableThatHasNeverHadASnapshotHasNoFileAtAnyAge() {
+        catalog.advance(Duration.ofHours(26));
+
+        assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
+                .isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRegisterOrAReplacementDoesNotMakeAnOldTableNew(boolean registers) {
+        land(Prepared.append(table, live));
+        Prepared replacement = replacement(file(table));
+        catalog.advance(Duration.ofHours(26));
+        if (registers) {
+            registerAgain();
+        } else {
+            TestCatalog.metadata(commit(replacement));
+        }
+
+        assertCannotTell(call(Operation.APPEND, appendOf(live).put("brnach", "x")), "may be in the table");
+    }
+
+    @Test
+    void aDayOldFileIsKeptBesideAMissingFileAndAfterARename() {
         land(Prepared.append(table, live));
         DataFile missing = file(table);
         catalog.io.deleteFile(missing.location());
         catalog.advance(Duration.ofHours(26));
 
-        assertThat(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), live, missing))
-                        .status())
-                .isEqualTo(422);
-        assertThat(call(Operation.APPEND, appendOf(missing)).status()).isEqualTo(400);
+        assertCannotTell(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), live, missing)), "");
 
         assertThat(call(Operation.RENAME_TABLE, """
                 {"source": {"namespace": ["db"], "name": "scans"}, "destination": {"namespace": ["db"], "name": "u"}}""").status()).isEqualTo(204);
-        assertThat(call(Operation.APPEND, appendOf(live)).status()).isEqualTo(422);
-        assertThat(call(Operation.APPEND, appendOf(file(table))).status()).isEqualTo(404);
+        assertCannotTell(call(Operation.APPEND, appendOf(live)), "does not exist");
     }
 
     @Test
-    void aLargeTableTellsItsOldFilesFromOthers() {
+    void aLargeTableTellsItsOldFilesFromOthersInAConflict() {
         List<DataFile> files = Lake.files(table, 100_001);
         land(Prepared.append(table, Map.of(), files));
-        DataFile missing = file(table);
-        catalog.io.deleteFile(missing.location());
         catalog.advance(Duration.ofHours(26));
 
-        assertThat(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), files.getLast(), missing))
-                        .status())
-                .isEqualTo(422);
-        assertThat(call(Operation.APPEND, appendOf(missing)).status()).isEqualTo(400);
+        assertThat(onTheEmptyTable(files.getLast())).isEqualTo(422);
         assertThat(onTheEmptyTable(file(table))).isEqualTo(409);
+    }
+
+    /** Waybill's Java client sends this after a conflict, and takes any answer but a 400 for a run that may have landed. */
+    @Test
+    void aWritersQuestionGetsItsPlainNoOnAnOldTable() {
+        land(Prepared.append(table, live));
+        catalog.advance(Duration.ofHours(26));
+        String question = """
+                {"summary": {"waybill.writer": "etl", "waybill.writer-sequence": "1"},
+                 "data-files": [{}, {"file-path": "%s"}]}""";
+
+        assertThat(call(Operation.APPEND, question.formatted(Lake.write(table))).status())
+                .isEqualTo(400);
+        assertCannotTell(call(Operation.APPEND, question.formatted(live.location())), live.location());
+    }
+
+    @Test
+    void aCommitIsCalledDoneOnlyIfTheBranchHasAllThatItAsksFor() {
+        DataFile other = file(table);
+        DataFile fresh = file(table);
+        land(Prepared.append(table, other));
+        Prepared withAProperty = Prepared.append(table, live)
+                .then(draft -> draft.updateProperties().set("owner", "etl").commit());
+        Prepared withADelete = Prepared.of(
+                table,
+                draft -> draft.newOverwrite().deleteFile(other).addFile(live).commit());
+        Prepared inTwoSteps = Prepared.append(table, live)
+                .then(draft -> draft.newAppend().appendFile(fresh).commit());
+        land(Prepared.append(table, live));
+
+        assertThat(typeOf(call(Operation.APPEND, appendOf(live)))).isEqualTo(Problem.ALREADY_COMMITTED.type());
+        assertCannotTell(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), live, fresh)), "1 of these 2");
+        assertCannotTell(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), fresh, fresh)), "twice");
+        Stream.of(withAProperty, withADelete, inTwoSteps).forEach(it -> assertCannotTell(commit(it), live.location()));
+    }
+
+    @Test
+    void aTransactionIsNotCalledDoneForOneTablesFiles() {
+        land(Prepared.append(table, live));
+        Table other = catalog.create("other", Map.of());
+        ObjectNode both = Prepared.append(table, live).asTransaction(NAME);
+        both.withArray("table-changes")
+                .add(Prepared.append(other, file(other))
+                        .asTransaction(TableIdentifier.of(TestCatalog.NAMESPACE, "other"))
+                        .at("/table-changes/0"));
+
+        assertCannotTell(call(Operation.COMMIT_TRANSACTION, both), live.location());
     }
 
     @Test
@@ -274,8 +341,6 @@ class CleanUpStatusTest extends OnOneTable {
 
         assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
                 .isEqualTo(422);
-        assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(file(table))))
-                .isEqualTo(400);
         assertThat(onTheEmptyTable(live))
                 .as("a conflict, after which main may take it")
                 .isEqualTo(409);
@@ -285,34 +350,29 @@ class CleanUpStatusTest extends OnOneTable {
     void aFileThatOnlyATagHasHadForOverADay() {
         tagAndDelete(0);
         String again = Prepared.append(table, live).request().toString();
-        String fresh = Prepared.append(table, file(table)).request().toString();
         catalog.advance(Duration.ofHours(26));
 
-        assertThat(denied(fresh)).isEqualTo(403);
         assertThat(denied(again)).isEqualTo(422);
         assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
                 .isEqualTo(422);
         assertThat(call(Operation.APPEND, appendOf(live)).status()).isEqualTo(200);
     }
 
-    /** Waybill's clients would take a 422 for a sign that their run has landed. */
     @Test
-    void manyTagsDoNotMakeANewFileLookLive() {
-        tagAndDelete(40);
-        catalog.advance(Duration.ofHours(26));
-
-        assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(file(table))))
-                .isEqualTo(400);
-    }
-
-    @Test
-    @ExpectedToFail("Only 16 tags are read, and no snapshot without a ref")
     void aFileThatOnlyTheSeventeenthTagHas() {
         tagAndDelete(16);
         catalog.advance(Duration.ofHours(26));
 
-        assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
-                .isEqualTo(422);
+        assertCannotTell(call(Operation.APPEND, appendOf(live).put("brnach", "x")), "may be in the table");
+    }
+
+    @Test
+    void aFileThatOnlyASnapshotWithoutARefHas() {
+        land(Prepared.of(
+                table, draft -> draft.newAppend().appendFile(live).stageOnly().commit()));
+        catalog.advance(Duration.ofHours(26));
+
+        assertCannotTell(call(Operation.APPEND, appendOf(live).put("brnach", "x")), "may be in the table");
     }
 
     /** Leaves the file in one tag, whose name comes after those of so many others. */
@@ -326,16 +386,16 @@ class CleanUpStatusTest extends OnOneTable {
         land(Prepared.of(table, draft -> draft.newDelete().deleteFile(live).commit()));
     }
 
+    /** Iceberg's library tries again only after a 409, and its clean-up deletes no data file. */
     @Test
-    @ExpectedToFail("Iceberg's library tries again only after a 409, so a 422 would fail such a change at every race")
-    void aFileThatALosingRequestRemovesAndAddsAgain() {
+    void aLosingRequestThatRemovesAFileAndAddsItAgainGetsTheConflictThatItsRetryNeeds() {
         land(Prepared.append(table, live));
         Prepared loser = Prepared.of(
                         table, draft -> draft.newDelete().deleteFile(live).commit())
                 .then(draft -> draft.newAppend().appendFile(live).commit());
         land(Prepared.append(table, file(table)));
 
-        assertThat(commit(loser).status()).isNotEqualTo(409);
+        assertThat(commit(loser).status()).isEqualTo(409);
     }
 
     @Test
@@ -345,10 +405,7 @@ class CleanUpStatusTest extends OnOneTable {
         Prepared fresh = replacement(file(table));
         land(Prepared.append(table, file(table)));
 
-        Reply refusal = commit(loser);
-
-        assertThat(refusal.status()).isEqualTo(422);
-        assertThat(json(refusal).at("/error/type").asText()).isEqualTo("UnprocessableEntityException");
+        assertCannotTell(commit(loser), live.location());
         assertThat(commit(fresh).status()).isEqualTo(409);
         table.refresh();
         assertThat(commit(replacement(live)).status()).isEqualTo(200);
@@ -367,11 +424,9 @@ class CleanUpStatusTest extends OnOneTable {
     void aFileThatLandedOverADayAgoInARequestThatIsDenied() {
         land(Prepared.append(table, live));
         String again = Prepared.append(table, live).request().toString();
-        String fresh = Prepared.append(table, file(table)).request().toString();
         catalog.advance(Duration.ofHours(26));
 
         assertThat(denied(again)).isEqualTo(422);
-        assertThat(denied(fresh)).isEqualTo(403);
     }
 
     @Test
@@ -441,6 +496,15 @@ class CleanUpStatusTest extends OnOneTable {
         assertThat((standard ? commit(again) : call(Operation.APPEND, append)).status())
                 .isEqualTo(422);
         assertThat(commit(restarted).status()).isEqualTo(200);
+    }
+
+    private static void assertCannotTell(Reply reply, String words) {
+        assertThat(TestCatalog.text(reply)).contains(words);
+        assertThat(typeOf(reply)).isEqualTo(Problem.CANNOT_TELL.type());
+    }
+
+    private static String typeOf(Reply reply) {
+        return json(reply).at("/error/type").asText();
     }
 
     private int onTheEmptyTable(DataFile file) {

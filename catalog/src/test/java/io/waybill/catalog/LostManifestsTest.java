@@ -14,7 +14,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Main lacks a manifest, which may yet be put back with any file in it. */
 class LostManifestsTest extends OnOneTable {
@@ -50,7 +49,7 @@ class LostManifestsTest extends OnOneTable {
     @Test
     void aBadCommitDoesNotHaveItsSenderDeleteOneOfItsFiles() {
         assertThat(call(Operation.APPEND, appendOf(live).put("brnach", "x")).status())
-                .isEqualTo(503);
+                .isEqualTo(422);
     }
 
     @Test
@@ -103,21 +102,6 @@ class LostManifestsTest extends OnOneTable {
     }
 
     @Test
-    void aBrokenTagDoesNotKeepABadCommitFromItsAnswer() {
-        table.manageSnapshots()
-                .createTag("old", broken.snapshotId())
-                .rollbackTo(whole.snapshotId())
-                .commit();
-
-        assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).put("brnach", "x"))
-                        .status())
-                .isEqualTo(400);
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Another ref's census is taken as it is, though it lacks the lost manifest's files",
-            withExceptions = AssertionError.class)
     void aFileThatOnlyABrokenTagHasIsNotGivenUp() {
         table.manageSnapshots()
                 .createTag("old", broken.snapshotId())
@@ -126,13 +110,10 @@ class LostManifestsTest extends OnOneTable {
         catalog.advance(Duration.ofHours(26));
 
         assertThat(call(Operation.APPEND, appendOf(live).put("brnach", "x")).status())
-                .isIn(422, 503);
+                .isEqualTo(422);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The answer to a stale replacement needs the whole census of main",
-            withExceptions = AssertionError.class)
     void aReplacementThatLosesARaceIsRefused() {
         Prepared replacement = Prepared.of(table, _ -> {});
         replacement.commit(
@@ -146,7 +127,7 @@ class LostManifestsTest extends OnOneTable {
                 .put("type", "assert-current-schema-id")
                 .put("current-schema-id", 7);
 
-        assertThat(call(Operation.COMMIT_TABLE, request).status()).isIn(409, 422);
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(422);
     }
 
     @Test

@@ -6,7 +6,11 @@ import static io.waybill.catalog.TestCatalog.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.names.Names;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.tables.commit.fileguard.Census;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Overlay;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -21,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
@@ -65,19 +70,26 @@ class OldFilesTest extends OnOneTable {
         }
     }
 
+    /** A conflict has the first commit's censuses taken, and then the second commit comes between them and their use. */
     @Test
-    void aBadCommitIsAnsweredThoughTheTableCannotKeepACensusOfEveryBranch() {
-        lands(old, "main");
-        for (int day = 0; day < 2; day++) {
-            catalog.advance(Duration.ofHours(25));
-            for (int branch = 0; branch < 260; branch++) {
-                lands(file(table), "b" + branch);
-            }
-        }
-        DataFile missing = file(table);
-        table.io().deleteFile(missing.location());
+    void twoCommitsToManyIdleBranchesDoNotPushOutEachOthersCensuses() {
+        idleBranches(600);
+        Prepared first = appendToBranches(0, 300);
+        Prepared second = appendToBranches(300, 600);
+        ObjectNode stale = first.request();
+        stale.withArray("requirements")
+                .addObject()
+                .put("type", "assert-current-schema-id")
+                .put("current-schema-id", 7);
+        assertThat(call(Operation.COMMIT_TABLE, stale).status()).isEqualTo(409);
+        assertThat(commit(second).status()).isEqualTo(200);
 
-        assertThat(append(missing, "main").status()).isEqualTo(422);
+        Lineage lineage = new Lineage(
+                Names.tableId(catalog.ledger.rows().get(Names.key(NAME))),
+                new Overlay(catalog.ledger.rows(), List.of()));
+        assertThat(IntStream.range(0, 300).mapToObj(branch -> lineage.headOf("b" + branch)))
+                .allMatch(head -> Census.find(lineage, head, catalog.ledger.now()) != null);
+        assertThat(commit(first).status()).isEqualTo(200);
     }
 
     @Test
@@ -90,7 +102,7 @@ class OldFilesTest extends OnOneTable {
     }
 
     @Test
-    void orIsRefusedIfItIsStaleOrDenied() {
+    void aCommitToManyIdleBranchesIsRefusedIfItIsStaleOrDenied() {
         ObjectNode request = toManyIdleBranches().request();
         Caller denied = catalog.caller("eve", catalog.newKey(), null).deny("No grant");
         assertThat(catalog.owner
@@ -107,7 +119,7 @@ class OldFilesTest extends OnOneTable {
     }
 
     @Test
-    void oneThatBuildsOnOverAThousandSnapshotsIsTooLarge() {
+    void aCommitThatBuildsOnOverAThousandSnapshotsIsTooLarge() {
         lands(old, "main");
         table.refresh();
         ObjectNode request = Prepared.append(table, file(table)).request();
@@ -124,14 +136,22 @@ class OldFilesTest extends OnOneTable {
     }
 
     private Prepared toManyIdleBranches() {
+        idleBranches(260);
+        return appendToBranches(0, 260);
+    }
+
+    private void idleBranches(int count) {
         lands(old, "main");
-        for (int branch = 0; branch < 260; branch++) {
+        for (int branch = 0; branch < count; branch++) {
             lands(file(table), "b" + branch);
         }
         catalog.advance(Duration.ofHours(25));
         table.refresh();
+    }
+
+    private Prepared appendToBranches(int from, int to) {
         return Prepared.of(table, draft -> {
-            for (int branch = 0; branch < 260; branch++) {
+            for (int branch = from; branch < to; branch++) {
                 draft.newFastAppend()
                         .appendFile(file(table))
                         .toBranch("b" + branch)

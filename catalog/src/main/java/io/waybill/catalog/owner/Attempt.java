@@ -41,13 +41,13 @@ final class Attempt {
     /** They are made under the lock of a table that the caller has no right to hold up. */
     private static final int MAX_DENIED_LOOK_UPS = 1000;
 
-    /** A refusal learns of each that it lacks by an attempt of its own, and a table keeps only so many. */
+    /** A conflict learns of each census that it lacks by an attempt of its own. */
     private static final int MAX_CENSUSES_ONE_BY_ONE = 16;
 
     private final Commit commit;
     private final long beganMillis;
     private final Ledger ledger;
-    private final InFlightCommits rivals;
+    private final InFlightCommits inFlight;
     private final Censuses censuses;
     private final Platform platform;
     private final Transaction transaction;
@@ -70,14 +70,14 @@ final class Attempt {
             long beganMillis,
             Ledger ledger,
             Lanes lanes,
-            InFlightCommits rivals,
+            InFlightCommits inFlight,
             Censuses censuses,
             Platform platform,
             Function<Transaction, Step> newStep) {
         this.commit = commit;
         this.beganMillis = beganMillis;
         this.ledger = ledger;
-        this.rivals = rivals;
+        this.inFlight = inFlight;
         this.censuses = censuses;
         this.platform = platform;
         this.transaction = commit.ticket().begin(ledger.rows());
@@ -116,7 +116,7 @@ final class Attempt {
             Parallel.await(ledger.sync());
         }
         List<Outlook> outlooks = parallel.map(targets, this::prepare);
-        rivals.noteRead(commit);
+        inFlight.noteRead(commit);
         return outlooks;
     }
 
@@ -236,18 +236,16 @@ final class Attempt {
                     return unchanged(table);
                 }
             }
-            targets.forEach(target -> made.put(
-                    target.lane(), target.apply(drafts.get(target.lane()), extras, transaction, step.uploads())));
-            if (rivals.isForfeited(commit)) {
-                throw Refusal.alreadyCommitted(
-                        "Another request with some of the same files has just been refused, and its sender may delete them",
-                        null);
+            targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()))));
+            if (inFlight.isForfeited(commit)) {
+                throw Refusal.cannotTell(
+                        "Another request with some of the same files has just been refused, and its sender may delete them");
             }
             transaction.requireFit();
-            DeletionLocks marks = new DeletionLocks(ledger);
+            DeletionLocks locks = new DeletionLocks(ledger);
             tips.keySet()
                     .forEach(lane ->
-                            marks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
+                            locks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
             rebased = drafts.values().stream().anyMatch(Draft::isRebased);
             Lane first = targets.getFirst().lane();
             return new Decision(
@@ -264,6 +262,22 @@ final class Attempt {
             lostRace = safe.isLostRace();
             return Decision.fresh(Outcome.refused(safe));
         }
+    }
+
+    private TableState apply(Target target, @Nullable Draft draft) {
+        try {
+            return target.apply(draft, extras, transaction, step.uploads());
+        } catch (Refusal refusal) {
+            throw ofWholeCommit(refusal);
+        }
+    }
+
+    /** That one snapshot's work has landed makes a commit "done" only if the commit asks for nothing else. */
+    private Refusal ofWholeCommit(Refusal ofSnapshot) {
+        boolean isAlone = targets.size() == 1 && targets.getFirst().repeats().snapshots() == 1 && extras.isEmpty();
+        return ofSnapshot.problem() == Problem.ALREADY_COMMITTED && !isAlone
+                ? Refusal.cannotTell(ofSnapshot.reason())
+                : ofSnapshot;
     }
 
     private @Nullable Receipt landedBefore(Map<Lane, Draft> drafts) {
@@ -321,26 +335,24 @@ final class Attempt {
         try {
             targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger, refusal));
             if (targets.stream()
-                    .anyMatch(it -> rivals.add(it.name(), it.repeats().filesAtRisk(refusal), commit))) {
-                throw Refusal.alreadyCommitted(
-                        "Another request is adding some of the same files. " + refusal.reason(), null);
+                    .anyMatch(it -> inFlight.add(it.name(), it.repeats().filesAtRisk(refusal), commit))) {
+                throw Refusal.cannotTell("Another request is adding some of the same files. " + refusal.reason());
             }
             return refusal;
         } catch (Census.Missing missing) {
-            // A caller without a grant must not have the manifests of one snapshot after another read.
-            boolean few = targets.stream().allMatch(it -> it.repeats().snapshots() <= MAX_CENSUSES_ONE_BY_ONE);
-            if (commit.caller().denial() == null || (few && censuses.isOfARef(missing))) {
-                throw missing;
+            // A lost manifest may have any file, and no manifests are read for a caller without a grant.
+            if (missing.whole() || commit.caller().denial() != null) {
+                return mayBeLive(refusal);
             }
-            return mayBeLive(refusal);
+            throw missing;
         } catch (Refusal live) {
             // The details are not for a caller who has lost the grant.
-            return commit.caller().denial() == null ? live : mayBeLive(refusal);
+            return commit.caller().denial() == null ? ofWholeCommit(live) : mayBeLive(refusal);
         }
     }
 
-    private static Refusal mayBeLive(Refusal denial) {
-        return Refusal.alreadyCommitted("The commit's files may be in the table already. " + denial.reason(), null);
+    private static Refusal mayBeLive(Refusal refusal) {
+        return Refusal.cannotTell("The commit's files may be in the table already. " + refusal.reason());
     }
 
     private long lookUps() {

@@ -65,12 +65,12 @@ public final class Censuses {
                 && census != null
                 && census.snapshotId() != head
                 && table.nowMillis() - census.takenMillis() > age) {
-            alone(tableId, () -> take(table, head, 0));
+            alone(tableId, () -> take(table, head));
         }
     }
 
     void supply(Census.Missing missing) {
-        supply(missing.tableId(), missing.snapshotId(), missing.whole(), 0);
+        supply(missing.tableId(), missing.snapshotId(), missing.whole());
     }
 
     /** Also those of the commit's other parents, since a new attempt for each would read all its files again. */
@@ -84,31 +84,26 @@ public final class Censuses {
                                 .filter(id -> additions.size() > 1 && id != null && table.retains(id)))
                 .distinct()
                 .toList();
-        wanted.forEach(id -> supply(missing.tableId(), id, false, wanted.size() - 1));
+        wanted.forEach(id -> supply(missing.tableId(), id, false));
     }
 
     /** Takes it, or waits for the table's that is under way, which may be another. */
-    private void supply(long tableId, long snapshotId, boolean whole, int others) {
+    private void supply(long tableId, long snapshotId, boolean whole) {
         alone(tableId, () -> {
             Draft table = tables.apply(tableId);
             if (Census.find(table.lineage(), snapshotId, table.nowMillis(), whole) == null) {
                 if (whole) {
                     requireLossBack(table, snapshotId);
                 }
-                take(table, snapshotId, others);
+                take(table, snapshotId);
             }
         });
     }
 
-    boolean isOfARef(Census.Missing missing) {
-        return tables.apply(missing.tableId()).refs().values().stream()
-                .anyMatch(ref -> ref.snapshotId() == missing.snapshotId());
-    }
-
-    private void take(Draft table, long snapshotId, int others) {
+    private void take(Draft table, long snapshotId) {
         String lost = Reservation.<@Nullable String>apart(() -> {
             CensusTaker taker = taker(table);
-            taker.take(snapshotId, others);
+            taker.take(snapshotId);
             return taker.lost();
         });
         losses.asMap().compute(new Counted(table.tableId(), snapshotId), (_, _) -> lost);

@@ -199,7 +199,7 @@ final class Target {
         } catch (Refusal live) {
             // It names a file and a snapshot of a table to which the principal may have no grant.
             throw caller.confined()
-                    ? Refusal.alreadyCommitted("The commit's files may be in a table that has another name now", null)
+                    ? Refusal.cannotTell("The commit's files may be in a table that has another name now")
                     : live;
         }
     }

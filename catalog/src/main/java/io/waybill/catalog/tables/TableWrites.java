@@ -245,8 +245,8 @@ public final class TableWrites {
                     new Uploads(warehouse),
                     decider.isAged(request.caller(), snapshotMillis(body))));
         } catch (Refusal _) {
-            Refusal inDoubt = new Refusal(
-                    Problem.UNPROCESSABLE, refusal.reason() + ". Its files could not be checked, and may be live");
+            Refusal inDoubt =
+                    Refusal.cannotTell(refusal.reason() + ". Its files could not be checked, and may be live");
             return decider.transact(ticket, _ -> Outcome.refused(inDoubt));
         }
     }

@@ -46,8 +46,16 @@ public record Census(
 
     private static final Duration LIFETIME_IF_PARTIAL = Duration.ofMinutes(10);
 
-    /** Besides those of one commit to several branches, which {@link UpdateLimits} bounds. */
     private static final int MAX_PER_TABLE = 256;
+
+    /** For so long a commit may still be waiting for a census, together with those of its other branches. */
+    private static final Duration AWAITED = Duration.ofHours(1);
+
+    /** A table keeps these as well. They suffice for four commits of the largest size that {@link UpdateLimits} allows. */
+    private static final int MAX_AWAITED = 4000;
+
+    /** The id of one that was not taken, since all the files of its snapshot have notes. */
+    private static final long OF_NOTES = 0;
 
     private static final Census NONE = new Census(0, Receipt.NO_SNAPSHOT, 0, 0, false, 0, true, List.of());
 
@@ -135,16 +143,17 @@ public record Census(
                 .orElse(null);
     }
 
-    /** How many more the table can have before one makes way. */
-    static long room(Lineage table, long nowMillis) {
-        return Math.max(0, MAX_PER_TABLE - current(table, nowMillis).count());
+    /** Whether the table's very first snapshot was committed here so lately that no note of any file has lapsed. */
+    static boolean coversAllHistory(Lineage table, long nowMillis) {
+        return current(table, nowMillis).anyMatch(census -> census.id == OF_NOTES && census.lastSerial == 1);
     }
 
     /** For the parentless snapshot that the draft has just added, all of whose files have notes. */
     static void start(Draft draft, long snapshotId) {
         long stamp = draft.receipt().stamp();
-        Edit.Note note = new Census(0, snapshotId, stamp, draft.lastSerial(), true, draft.nowMillis(), true, List.of())
-                .listing(draft.lineage(), 0, draft.nowMillis());
+        Edit.Note note = new Census(
+                        OF_NOTES, snapshotId, stamp, draft.lastSerial(), true, draft.nowMillis(), true, List.of())
+                .listing(draft.lineage(), draft.nowMillis());
         draft.lineage().rows().putNote(note.key(), note.value());
     }
 
@@ -169,17 +178,18 @@ public record Census(
         return false;
     }
 
-    /**
-     * The table's list of censuses, with this one first. It gets shorter only as they lapse.
-     *
-     * @param others how many more the same commit needs
-     */
-    Edit.Note listing(Lineage table, int others, long nowMillis) {
+    /** The table's list of censuses, with this one first. One that a commit may be waiting for pushes out no older one. */
+    Edit.Note listing(Lineage table, long nowMillis) {
         Packer out = new Packer();
-        List<Census> earlier = current(table, nowMillis).toList();
-        Stream.concat(Stream.of(this), earlier.stream())
-                .limit(Math.max(MAX_PER_TABLE + others, earlier.size()))
-                .forEach(census -> census.write(out));
+        int awaited = 0;
+        int others = 0;
+        for (Census census :
+                Stream.concat(Stream.of(this), current(table, nowMillis)).toList()) {
+            boolean isAwaited = census.id != OF_NOTES && nowMillis - census.takenMillis < AWAITED.toMillis();
+            if (isAwaited ? ++awaited <= MAX_AWAITED : ++others <= MAX_PER_TABLE) {
+                census.write(out);
+            }
+        }
         return new Edit.Note(RowKind.CENSUS.of(table.tableId()).pack(), out.pack());
     }
 

@@ -64,12 +64,8 @@ public final class CensusTaker {
         this.large = large;
     }
 
-    /**
-     * Does nothing if the table no longer has the snapshot.
-     *
-     * @param others how many more the same commit needs, which must not make way for it
-     */
-    public void take(long snapshotId, int others) {
+    /** Does nothing if the table no longer has the snapshot. */
+    public void take(long snapshotId) {
         Lineage lineage = table.lineage();
         Lineage.Landed landed = lineage.landed(snapshotId);
         if (landed == null || !landed.retained()) {
@@ -97,7 +93,7 @@ public final class CensusTaker {
         boolean whole = lost == null;
         Census census =
                 new Census(id, snapshotId, stamp, table.lastSerial(), childless, table.nowMillis(), whole, parts);
-        store(List.of(census.listing(lineage, others, table.nowMillis())));
+        store(List.of(census.listing(lineage, table.nowMillis())));
     }
 
     /** A list or manifest that was missing or damaged. */

@@ -6,6 +6,8 @@ import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
@@ -108,14 +110,14 @@ public final class FileGuard {
             Set<String> seen = new HashSet<>();
             String twice =
                     added.stream().filter(file -> !seen.add(file)).findFirst().orElseThrow();
-            throw Refusal.alreadyCommitted("The commit adds " + twice + " twice", null);
+            throw Refusal.cannotTell("The commit adds " + twice + " twice");
         }
         Map<String, Event> repeated = repeated(table, snapshot.parentId(), history, removed, draft.nowMillis());
         if (!repeated.isEmpty() && draft.isRebased() && SinkCheckpoints.areIn(snapshot.summary())) {
             throw Refusal.lostRace("Cannot rebase: a newer snapshot has the same files");
         }
         if (!repeated.isEmpty()) {
-            throw refusal(table, draft.base().version(), repeated, history.size());
+            throw refusal(table, draft.base().version(), repeated, history.size(), removed);
         }
         note(draft, snapshot, history, removed, partitions);
         if (snapshot.parentId() == null) {
@@ -151,7 +153,7 @@ public final class FileGuard {
             Lineage table, @Nullable Long headId, List<String> files, Set<String> removed, long nowMillis) {
         Map<String, Event> repeated = repeated(table, headId, historyOf(table, files), removed, nowMillis);
         if (!repeated.isEmpty()) {
-            throw refusal(table, Long.MAX_VALUE, repeated, files.size());
+            throw refusal(table, Long.MAX_VALUE, repeated, files.size(), removed);
         }
     }
 
@@ -173,21 +175,32 @@ public final class FileGuard {
                 if (event.fate == Fate.ADDED
                         && Objects.equals(
                                 branch, Origin.of(table, event.snapshotId).branch())) {
-                    throw Refusal.alreadyCommitted(
+                    throw Refusal.cannotTell(
                             "Snapshot %d has added %s before, so this may be a resend. To add it again, send an Idempotency-Key"
-                                    .formatted(event.snapshotId, file),
-                            null);
+                                    .formatted(event.snapshotId, file));
                 }
             }
         }
     }
 
     /** Refuses files that any snapshot has lately had, since another branch or an older version may need them. */
-    public static void requireUnseen(Lineage table, List<String> files) {
+    public static void requireUnseen(Lineage table, List<String> files, Refusal otherwise) {
         for (String file : files) {
             if (!read(table, FileId.of(file)).isEmpty()) {
-                throw Refusal.alreadyCommitted("The commit cannot land, and a snapshot of the table has " + file, null);
+                throw Refusal.cannotTell(otherwise.reason() + ". A snapshot of the table has " + file);
             }
+        }
+    }
+
+    /**
+     * Refuses unless {@link #requireUnseen} knows every file of every snapshot, as it does until a table's first snapshot
+     * is a day old. After that only reading the whole history could clear a file, which no bad request is worth.
+     */
+    public static void requireAllNoted(Lineage table, Refusal otherwise, Ledger ledger) {
+        Packer snapshots = RowKind.LANDED.of(table.tableId());
+        if (!new Condition.Empty(snapshots.pack(), snapshots.packEnd()).holds(ledger.rows())
+                && !Census.coversAllHistory(table, ledger.now())) {
+            throw Refusal.cannotTell(otherwise.reason() + ". Keep its files, since an older snapshot may have them");
         }
     }
 
@@ -327,28 +340,32 @@ public final class FileGuard {
                 && !Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
     }
 
-    /** @param version the last that a receipt may name: a later one is the draft's own */
-    private static Refusal refusal(Lineage table, long version, Map<String, Event> repeated, int files) {
-        String names = repeated.keySet().stream().limit(MAX_FILES_NAMED).collect(Collectors.joining(", "));
-        Event first = repeated.values().iterator().next();
-        Lineage.Landed landed = table.landed(first.snapshotId);
+    /**
+     * Says "done" only if the branch has every one of the files, and the snapshot does nothing but add them.
+     *
+     * @param version the last that a receipt may name: a later one is the draft's own
+     */
+    private static Refusal refusal(
+            Lineage table, long version, Map<String, Event> repeated, int files, Set<String> removed) {
         // An overwrite may have carried a file's rows over, or discarded them.
         boolean certain = repeated.values().stream().allMatch(event -> event.fate == Fate.ADDED);
-        // A receipt is offered only for a whole repeat: after a partial one, some of the files have not landed.
-        boolean whole = landed != null
+        String message = "The table %s the rows of %d of these %d files, so none was added: %s%s"
+                .formatted(
+                        certain ? "already has" : "may already have",
+                        repeated.size(),
+                        files,
+                        repeated.keySet().stream().limit(MAX_FILES_NAMED).collect(Collectors.joining(", ")),
+                        repeated.size() > MAX_FILES_NAMED ? ", ..." : "");
+        if (!certain || repeated.size() < files || !removed.isEmpty()) {
+            return Refusal.cannotTell(message);
+        }
+        Event first = repeated.values().iterator().next();
+        Lineage.Landed landed = table.landed(first.snapshotId);
+        boolean together = landed != null
                 && landed.receipt().version() <= version
-                && repeated.size() == files
-                && first.fate == Fate.ADDED
                 && repeated.values().stream().allMatch(first::equals);
         return Refusal.alreadyCommitted(
-                "The table %s the rows of %d of these %d files, so none was added: %s%s"
-                        .formatted(
-                                certain ? "already has" : "may already have",
-                                repeated.size(),
-                                files,
-                                names,
-                                repeated.size() > MAX_FILES_NAMED ? ", ..." : ""),
-                whole ? requireNonNull(landed).receipt() : null);
+                message, together ? requireNonNull(landed).receipt() : null);
     }
 
     /** Newest first. */

@@ -11,7 +11,6 @@ import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
-import io.waybill.tables.commit.fileguard.OtherBranches;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
@@ -283,18 +282,34 @@ public final class Repeats {
             removed.addAll(files.removed());
             // After a conflict the writer must be free to try again with a file that it moves, or another branch has.
             Long head = moves.clears(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
-            FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
-            if (otherwise.problem() != Problem.CONFLICT) {
+            boolean isConflict = otherwise.problem() == Problem.CONFLICT;
+            boolean followsConflict = otherwise.problem() == Problem.BAD_REQUEST && isQuestion(addition);
+            if (isConflict || followsConflict) {
+                FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
+            }
+            if (!isConflict) {
                 requireUnencrypted(table, head, otherwise);
-                FileGuard.requireUnseen(table, files.added());
-                OtherBranches.requireNone(table, ledger.rows(), files.added(), otherwise, ledger.now());
+                FileGuard.requireUnseen(table, files.added(), otherwise);
+                if (!followsConflict && !files.added().isEmpty()) {
+                    FileGuard.requireAllNoted(table, otherwise, ledger);
+                }
             } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
                 requireNoneReplaced(table, files.added(), otherwise, ledger.now());
             }
         }
-        if (otherwise.problem() != Problem.CONFLICT) {
-            FileGuard.requireUnseen(table, statisticsFiles);
+        if (otherwise.problem() != Problem.CONFLICT && !statisticsFiles.isEmpty()) {
+            FileGuard.requireUnseen(table, statisticsFiles, otherwise);
+            FileGuard.requireAllNoted(table, otherwise, ledger);
         }
+    }
+
+    /**
+     * After a conflict, Waybill's Java client asks whether its writer's run has landed by sending an append whose first
+     * entry is empty. It takes the 400 for "no", so that must not depend on the table's age.
+     */
+    private static boolean isQuestion(Addition addition) {
+        return addition.summary().containsKey(WriterSequence.NAME)
+                && addition.files().get().added().indexOf("") == 0;
     }
 
     /** Iceberg's library sends a replacement again unchanged, so a 409 would gain it nothing. */
@@ -302,8 +317,8 @@ public final class Repeats {
         try {
             FileGuard.requireNew(table, table.headOf(SnapshotRef.MAIN_BRANCH), files, Set.of(), nowMillis);
         } catch (Refusal live) {
-            // Not as a repeat: the files have landed, but this replacement has not.
-            throw new Refusal(Problem.UNPROCESSABLE, conflict.reason() + ". " + live.reason());
+            // This is no repeat: the files have landed, but the replacement has not.
+            throw Refusal.cannotTell(conflict.reason() + ". " + live.reason());
         }
     }
 
@@ -311,8 +326,7 @@ public final class Repeats {
     private static void requireUnencrypted(Lineage table, @Nullable Long headId, Refusal otherwise) {
         SnapshotInfo head = table.snapshot(headId);
         if (head != null && head.keyId() != null) {
-            throw new Refusal(
-                    Problem.UNPROCESSABLE, otherwise.reason() + ". The branch is encrypted, and may have these files");
+            throw Refusal.cannotTell(otherwise.reason() + ". The branch is encrypted, and may have these files");
         }
     }
 
