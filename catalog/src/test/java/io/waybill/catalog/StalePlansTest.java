@@ -50,7 +50,7 @@ class StalePlansTest extends OnOneTable {
     }
 
     @Test
-    void norDoesOneOntoANameThatItDrops() {
+    void aRenameOntoANameThatItDropsDiscardsNoCommit() {
         appendTo("audit");
         table.manageSnapshots()
                 .createBranch("checked", table.snapshot("audit").snapshotId())
@@ -73,7 +73,7 @@ class StalePlansTest extends OnOneTable {
     }
 
     @Test
-    void norDoesOneOntoItsTwin() {
+    void aRenameOntoItsTwinLeavesACommitThatItMissedUnderATag() {
         appendTo("audit");
         table.manageSnapshots()
                 .createBranch("checked", table.snapshot("audit").snapshotId())
@@ -85,12 +85,15 @@ class StalePlansTest extends OnOneTable {
                         .renameBranch("audit", "checked")
                         .commit());
         appendTo("audit");
+        long missed = table.snapshot("audit").snapshotId();
 
-        assertThat(commit(rename).status()).isEqualTo(409);
+        land(rename);
+
+        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
     }
 
     @Test
-    void norDoesOneOfABranchThatWasResetMeanwhile() {
+    void aRenameOfABranchThatWasResetMeanwhileDiscardsNoCommit() {
         land(Prepared.append(table, Lake.file(table)));
         appendTo("audit");
         Prepared rename = Prepared.of(
@@ -127,10 +130,6 @@ class StalePlansTest extends OnOneTable {
         appendTo("aged");
 
         assertRefused(commit(expiry), 409, "may have missed");
-
-        long head = table.snapshot("aged").snapshotId();
-        table.manageSnapshots().removeBranch("aged").commit();
-        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("waybill-dropped-" + head, "waybill-head");
     }
 
     @Test
@@ -333,8 +332,11 @@ class StalePlansTest extends OnOneTable {
                         .commit());
         appendTo("audit");
         appendTo("checked");
+        long missed = table.snapshot("audit").snapshotId();
 
-        assertRefused(commit(rename), 409, "may have missed");
+        land(rename);
+
+        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
     }
 
     @Test

@@ -80,7 +80,6 @@ public final class TableWrites {
     private final Warehouse warehouse;
     private final TableChecks checks;
     private final RandomGenerator random;
-    private final Insistence insistence = new Insistence();
 
     public TableWrites(
             Ledger ledger,
@@ -115,9 +114,7 @@ public final class TableWrites {
     public Decision commitTable(Request request, JsonNode body, Ticket ticket) {
         boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
         UpdateTableRequest update = Refusal.ifInvalid(() -> parseCommit(body));
-        Insistence.Doubts doubts = insistence.doubts();
-        return doubts.decided(
-                commit(request, ticket, List.of(standard(request, request.table(), update, aged, true, doubts)), aged));
+        return commit(request, ticket, List.of(standard(request, request.table(), update, aged, true)), aged);
     }
 
     public Decision commitTransaction(Request request, JsonNode body, Ticket ticket) {
@@ -132,15 +129,14 @@ public final class TableWrites {
                             "The commit was withdrawn, because an earlier run of it has landed", null);
         }
         requireTransaction(updates.stream().map(UpdateTableRequest::identifier).toList());
-        Insistence.Doubts doubts = insistence.doubts();
         // The reply names no metadata file, so none is written unless a reader is expected.
-        return doubts.decided(commit(
+        return commit(
                 request,
                 ticket,
                 updates.stream()
-                        .map(update -> standard(request, update.identifier(), update, aged, false, doubts))
+                        .map(update -> standard(request, update.identifier(), update, aged, false))
                         .toList(),
-                aged));
+                aged);
     }
 
     public Decision append(Request request, JsonNode body, Ticket ticket) {
@@ -319,12 +315,7 @@ public final class TableWrites {
     }
 
     private TableChange standard(
-            Request request,
-            TableIdentifier name,
-            UpdateTableRequest update,
-            boolean aged,
-            boolean needsFile,
-            Insistence.Doubts doubts) {
+            Request request, TableIdentifier name, UpdateTableRequest update, boolean aged, boolean needsFile) {
         Boolean header = aged ? Boolean.FALSE : request.caller().rebase();
         Inherited inherited = header == null
                 ? Inherited.current(ledger, name.namespace())
@@ -334,7 +325,7 @@ public final class TableWrites {
         Sender sender = new Sender(
                 request.parameters().getOrDefault("library", ""),
                 request.caller().key() != null);
-        StandardCommit change = new StandardCommit(update, consent, needsFile, sender, snapshots, doubts);
+        StandardCommit change = new StandardCommit(update, consent, needsFile, sender, snapshots);
         return new TableChange(name, change.createsTable() ? Naming.ASSERT_CREATE : Naming.KEEP, change);
     }
 

@@ -32,7 +32,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -47,7 +46,6 @@ public final class StandardCommit implements Change {
     private final Requirements requirements;
     private final List<MetadataUpdate> updates;
     private final RebaseConsent consent;
-    private final Consumer<Refusal> doubts;
     private final boolean needsFile;
     private final Warehouse warehouse;
     private final Parents parents;
@@ -61,19 +59,13 @@ public final class StandardCommit implements Change {
     private final SharedPuffinFiles puffinFiles;
 
     public StandardCommit(
-            UpdateTableRequest request,
-            RebaseConsent consent,
-            boolean needsFile,
-            Sender sender,
-            Snapshots snapshots,
-            Consumer<Refusal> doubts) {
+            UpdateTableRequest request, RebaseConsent consent, boolean needsFile, Sender sender, Snapshots snapshots) {
         this.requirements = new Requirements(request.requirements());
         this.updates = replacesTable(request.updates())
                 ? request.updates()
                 : ImpliedParents.fillIn(request.updates(), requirements);
         UpdateLimits.check(updates);
         this.consent = consent;
-        this.doubts = doubts;
         this.needsFile = needsFile;
         this.sender = sender;
         this.warehouse = snapshots.manifests().warehouse();
@@ -184,7 +176,7 @@ public final class StandardCommit implements Change {
         Set<String> overtaken = overtakenBranches(draft);
         gained.note(draft);
         Definition before = draft.isNew() ? null : draft.definition();
-        StalePlans.refuse(draft, updates, requirements, doubts);
+        StalePlans.refuse(draft, updates, requirements);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
         List<MetadataUpdate> safe = puffinFiles.safeUpdates(draft);
         Updates applier = new Updates(draft, safe, warehouse);

@@ -14,22 +14,24 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.TreeSet;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.SnapshotRef;
 
 /**
  * Iceberg's Java library asserts nothing about a branch that it removes, so a rename or an expiry that has missed a
- * commit makes the same request as a deliberate drop. A request that a {@linkplain FormerHeads former head} explains is
- * refused. If its sender insists it lands, and a tag keeps the head.
+ * commit can make the same request as a deliberate drop. This guard runs before a standard commit's updates, and judges
+ * such a removal by the branch's {@linkplain FormerHeads last day}.
+ *
+ * <p>A removal that a stale plan would explain is refused, however often it comes. The exception is the plain drop of a
+ * branch that was written to after it was forked, which is everyday work: that lands, and a tag keeps the head.
  */
 public final class DroppedBranches {
     private static final String TAG_PREFIX = "waybill-dropped-";
     private static final Duration TAG_LIFETIME = Duration.ofDays(7);
 
     private final Draft draft;
-    private final Set<String> unasserted = new HashSet<>();
+    private final Set<String> unasserted = new TreeSet<>();
     private final Map<String, Long> headsAfter = new HashMap<>();
     private final Set<Long> targets = new HashSet<>();
     private final Set<Long> expired = new HashSet<>();
@@ -59,13 +61,11 @@ public final class DroppedBranches {
         requirements.refs().forEach(ref -> unasserted.remove(ref.refName()));
     }
 
-    /**
-     * @param draft before any update is applied
-     * @param doubts is given a refusal that a deliberate request would get too, and throws it unless the sender insists
-     */
-    static void guard(Draft draft, List<MetadataUpdate> updates, Requirements requirements, Consumer<Refusal> doubts) {
+    /** @param draft before any update is applied */
+    static void guard(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
         if (updates.stream().anyMatch(MetadataUpdate.RemoveSnapshotRef.class::isInstance)) {
-            new DroppedBranches(draft, updates, requirements).guard(doubts);
+            DroppedBranches request = new DroppedBranches(draft, updates, requirements);
+            request.unasserted.forEach(request::guard);
         }
     }
 
@@ -79,34 +79,30 @@ public final class DroppedBranches {
                 .toList();
     }
 
-    private void guard(Consumer<Refusal> doubts) {
-        Map<String, Long> atStake = new TreeMap<>();
-        for (String name : unasserted) {
-            SnapshotRef branch = draft.refs().get(name);
-            if (branch != null && branch.isBranch() && mayBeStale(name, branch)) {
-                atStake.put(name, branch.snapshotId());
-            }
-        }
-        if (atStake.isEmpty()) {
+    private void guard(String name) {
+        SnapshotRef branch = draft.refs().get(name);
+        if (branch == null || branch.isTag()) {
             return;
         }
-        String doubt = "The commit removes branches %s, now at snapshots %s, and may have missed a change to them. "
-                .formatted(atStake.keySet(), atStake.values());
-        if (!expired.isEmpty()) {
-            // An expiry that plans again leaves the branch alone, so there is nobody to insist.
-            throw Refusal.conflict(doubt + "If that is meant, drop them without expiring snapshots");
-        }
-        doubts.accept(Refusal.conflict(doubt + "If that is meant, load the table and commit it again"));
-        atStake.values().stream().filter(this::isDiscarded).forEach(this::keep);
-    }
-
-    private boolean mayBeStale(String name, SnapshotRef branch) {
         long head = branch.snapshotId();
         if (targets.contains(head) || expired.contains(head)) {
-            return false;
+            return;
         }
-        return targets.stream().anyMatch(target -> FormerHeads.wasAt(draft, name, target))
-                || (FormerHeads.wasRemovable(draft, name) && !FormerHeads.isAged(draft, branch) && isDiscarded(head));
+        if (targets.stream().anyMatch(target -> FormerHeads.wasAt(draft, name, target))) {
+            throw mayHaveMissed(name, head, "drop the branch in a commit of its own");
+        }
+        if (FormerHeads.wasRemovable(draft, name) && !FormerHeads.isAged(draft, branch) && isDiscarded(head)) {
+            if (FormerHeads.wasRevived(draft, name) || !expired.isEmpty()) {
+                throw mayHaveMissed(name, head, "tag that snapshot, drop the branch, and then drop the tag");
+            }
+            keep(head);
+        }
+    }
+
+    private static Refusal mayHaveMissed(String branch, long head, String remedy) {
+        return Refusal.conflict(
+                "The commit removes branch %s, now at snapshot %d, and may have missed a change to it. If that is meant, %s"
+                        .formatted(branch, head, remedy));
     }
 
     private boolean isDiscarded(long head) {

@@ -5,7 +5,6 @@ import io.waybill.tables.commit.Requirements;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.UpdateRequirement;
@@ -23,17 +22,13 @@ public final class StalePlans {
         this.requirements = requirements;
     }
 
-    /**
-     * @param draft before any update is applied
-     * @param doubts see {@link DroppedBranches#guard}
-     */
-    public static void refuse(
-            Draft draft, List<MetadataUpdate> updates, Requirements requirements, Consumer<Refusal> doubts) {
+    /** @param draft before any update is applied */
+    public static void refuse(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
         if (!draft.isNew()) {
             StalePlans plans = new StalePlans(draft, updates, requirements);
             plans.requireFreshColumnIds();
             plans.requireNothingChosenRemoved();
-            DroppedBranches.guard(draft, updates, requirements, doubts);
+            DroppedBranches.guard(draft, updates, requirements);
         }
     }
 

@@ -18,10 +18,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A doubtful request lands if its sender insists, which Iceberg's library does only if its plan is current. */
-class InsistenceTest extends OnOneTable {
+/** Iceberg's library asserts nothing about a branch that it removes, so its plan may have missed a commit. */
+class DroppedBranchesTest extends OnOneTable {
     @BeforeEach
     void ageABranch() {
         ObjectNode old = appendToBranch().request();
@@ -35,7 +34,7 @@ class InsistenceTest extends OnOneTable {
     }
 
     @Test
-    void anExpiryThatMissedACommitDoesNotInsist() {
+    void anExpiryThatMissedACommitPlansAgainAndKeepsTheBranch() {
         overtaken()
                 .expireSnapshots()
                 .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
@@ -45,7 +44,7 @@ class InsistenceTest extends OnOneTable {
     }
 
     @Test
-    void norDoesARename() {
+    void aRenameThatMissedACommitFailsAndKeepsTheBranch() {
         assertThatThrownBy(() -> overtaken()
                         .manageSnapshots()
                         .renameBranch("aged", "other")
@@ -57,32 +56,78 @@ class InsistenceTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void noNumberOfStalePlansLosesTheCommit(boolean renames) {
+    void noNumberOfStalePlansRemovesTheBranch(boolean renames) {
         Prepared plan = renames
                 ? Prepared.of(
                         table,
                         it -> it.manageSnapshots().renameBranch("aged", "other").commit())
                 : expiry(0);
         long missed = land(appendToBranch()).snapshot().snapshotId();
-        var files = Lake.live(table, "aged");
 
-        assertThat(Stream.generate(() -> commit(plan).status()).limit(4)).containsExactly(409, 409, 409, 200);
-        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-
-        assertThat(Lake.live(table, "waybill-dropped-" + missed))
-                .isEqualTo(files)
-                .allMatch(catalog.files::contains);
+        assertThat(Stream.generate(() -> commit(plan).status()).limit(12)).containsOnly(409);
+        assertThat(catalog.load(NAME.name()).ref("aged").snapshotId()).isEqualTo(missed);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Four stale plans look like the retries of one deliberate drop",
-            withExceptions = AssertionError.class)
-    void fourStalePlansKeepTheBranch() {
-        Prepared plan = expiry(0);
+    void aBranchThatWasRevivedCanBeDroppedOnceItsHeadIsTagged() {
         land(appendToBranch());
+        land(appendToBranch());
+        Prepared drop = Prepared.of(
+                table, it -> it.manageSnapshots().removeBranch("aged").commit());
+        assertThat(TestCatalog.text(commit(drop))).contains("tag that snapshot");
 
-        assertThat(Stream.generate(() -> commit(plan).status()).limit(4)).containsOnly(409);
+        table.manageSnapshots()
+                .createTag("last", table.snapshot("aged").snapshotId())
+                .commit();
+        table.manageSnapshots().removeBranch("aged").commit();
+        table.manageSnapshots().removeTag("last").commit();
+
+        assertThat(table.refs()).isEmpty();
+    }
+
+    @Test
+    void aBranchThatWasRevivedCanBeDroppedByARequestThatAssertsItsHead() {
+        long head = land(appendToBranch()).snapshot().snapshotId();
+
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
+                {"requirements": [{"type": "assert-ref-snapshot-id", "ref": "aged", "snapshot-id": %d}],
+                 "updates": [{"action": "remove-snapshot-ref", "ref-name": "aged"}]}""".formatted(head)));
+
+        assertThat(catalog.load(NAME.name()).refs()).isEmpty();
+    }
+
+    /** The same request comes from a rename that missed the branch's first commit. */
+    @Test
+    void droppingABranchAndStartingAnotherAtItsFormerHeadTakesTwoCommits() {
+        land(Prepared.append(table, Lake.file(table)));
+        table.manageSnapshots().createBranch("audit").commit();
+        table.newAppend().appendFile(Lake.file(table)).toBranch("audit").commit();
+        Prepared both = Prepared.of(
+                table,
+                it -> it.manageSnapshots()
+                        .removeBranch("audit")
+                        .createBranch("second")
+                        .commit());
+        assertThat(TestCatalog.text(commit(both))).contains("a commit of its own");
+
+        table.manageSnapshots().removeBranch("audit").commit();
+        table.manageSnapshots().createBranch("second").commit();
+
+        assertThat(table.refs()).containsOnlyKeys("main", "aged", "second");
+    }
+
+    @Test
+    void aDropOfOneOfTwoNewBranchesLandsAtOnceAndItsTagKeepsTheFiles() {
+        long head = dropOneOfTwins();
+        var files = Lake.live(table, "waybill-dropped-" + head);
+
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        assertThat(table.refs()).doesNotContainKey("audit");
+        assertThat(Lake.live(table, "waybill-dropped-" + head))
+                .hasSize(2)
+                .isEqualTo(files)
+                .allMatch(catalog.files::contains);
     }
 
     @Test
@@ -127,68 +172,26 @@ class InsistenceTest extends OnOneTable {
     @Test
     void theCatalogsExpiryRemovesTheTagAfterAWeek() {
         table.updateProperties().set("waybill.expire.enabled", "true").commit();
-        long head = land(appendToBranch()).snapshot().snapshotId();
-        table.manageSnapshots()
-                .createTag("own", table.snapshot(head).parentId())
-                .setMaxRefAgeMs("own", 1)
-                .commit();
-        table.manageSnapshots().removeBranch("aged").commit();
+        long head = dropOneOfTwins();
 
         catalog.advance(Duration.ofDays(6));
         catalog.owner.sweep(_ -> true);
-        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("own", "waybill-dropped-" + head, "waybill-head");
+        assertThat(catalog.load(NAME.name()).refs())
+                .containsOnlyKeys("main", "aged", "twin", "waybill-dropped-" + head, "waybill-head");
 
         catalog.advance(Duration.ofDays(2));
         catalog.owner.sweep(_ -> true);
-        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("own", "waybill-head");
+        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("main", "aged", "twin", "waybill-head");
     }
 
-    @Test
-    void aResendDoesNotInsist() {
-        String drop = dropAfterACommit();
-        String key = catalog.newKey();
-
-        assertThat(Stream.generate(() -> send(drop, "a", key)).limit(6)).containsOnly(409);
-    }
-
-    @Test
-    void aClientWhoseConnectionChangesGetsThroughWithinIcebergsRetries() {
-        String drop = dropAfterACommit();
-        long head = table.snapshot("aged").snapshotId();
-
-        assertThat(Stream.of("a", "b", "c", "d").map(client -> send(drop, client, catalog.newKey())))
-                .containsExactly(409, 409, 409, 200);
-        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("waybill-dropped-" + head, "waybill-head");
-    }
-
-    @Test
-    void twoSlowExpiriesOverOneConnectionKeepTheBranch() {
-        String expiry = dropAfterACommit();
-
-        assertThat(Stream.generate(() -> send(expiry, "shared", catalog.newKey()))
-                        .limit(2))
-                .containsOnly(409);
-    }
-
-    @Test
-    void aFurtherCommitRaisesTheDoubtAgain() {
-        String drop = dropAfterACommit();
-        assertThat(Stream.generate(() -> send(drop, "a", catalog.newKey())).limit(3))
-                .containsOnly(409);
-        call(
-                Operation.APPEND,
-                TestCatalog.appendOf(table.spec(), Lake.file(table)).put("branch", "aged"));
-        catalog.advance(Duration.ofMinutes(3));
-
-        assertThat(send(drop, "a", catalog.newKey())).isEqualTo(409);
-    }
-
-    private String dropAfterACommit() {
-        Prepared drop = Prepared.of(
-                table, it -> it.manageSnapshots().removeBranch("aged").commit());
-        land(appendToBranch());
-        catalog.advance(Duration.ofMinutes(3));
-        return drop.request().toString();
+    /** Returns the head of the branch that it has dropped, with one request. */
+    private long dropOneOfTwins() {
+        land(Prepared.append(table, Lake.file(table)));
+        table.manageSnapshots().createBranch("audit").createBranch("twin").commit();
+        table.newAppend().appendFile(Lake.file(table)).toBranch("audit").commit();
+        long head = table.snapshot("audit").snapshotId();
+        land(Prepared.of(table, it -> it.manageSnapshots().removeBranch("audit").commit()));
+        return head;
     }
 
     private Prepared expiry(long olderThan) {
@@ -198,12 +201,6 @@ class InsistenceTest extends OnOneTable {
                         .expireOlderThan(olderThan)
                         .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
                         .commit());
-    }
-
-    private int send(String body, String client, String key) {
-        return catalog.owner
-                .handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), body, catalog.caller(client, key, null)))
-                .status();
     }
 
     /** The table as a client sees it whose first commit is sent just after one to the branch has landed. */
