@@ -98,6 +98,26 @@ class RetentionTest extends OnOneTable {
         assertThat(ids()).hasSize(1);
     }
 
+    /** A job that keeps its id gets a new sink id at each submission, and a restored sink looks for the old one. */
+    @Test
+    void aFlinkSinkFindsItsLastCommitAfterAnotherSinkOfItsJobHasCommitted() {
+        setOn(TestCatalog.NAMESPACE);
+        for (String sink : List.of("first", "second")) {
+            append(2);
+            Map<String, String> summary =
+                    Map.of("flink.job-id", "j", "flink.sink-id", sink, "flink.max-committed-checkpoint-id", "1");
+            assertThat(call(Operation.APPEND, appendOf(Lake.file(table)).putPOJO("summary", summary))
+                            .status())
+                    .isEqualTo(200);
+        }
+
+        sweepAfter(Duration.ofHours(23));
+
+        assertThat(catalog.load(NAME.name()).snapshots())
+                .extracting(snapshot -> snapshot.summary().get("flink.sink-id"))
+                .containsExactly("first", null, null, "second");
+    }
+
     @Test
     void aNodeThatHasNotReadTheHistoryExpiresItInStepsAndLeavesWhatOneThatHasWould() {
         setOn(TestCatalog.NAMESPACE);

@@ -19,11 +19,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The marks that streaming sinks leave in their snapshots' summaries. A sink looks for its own last mark before it
- * commits, and relies on a conflict to make it look again, so a commit is never moved past a newer mark of its stream.
+ * The checkpoints that streaming sinks leave in their snapshots' summaries. A sink looks for its own last checkpoint before
+ * it commits, and relies on a conflict to make it look again, so a commit is never moved past a newer one of its stream.
  */
 public final class SinkCheckpoints {
     private static final String FLINK_JOB = "flink.job-id";
+    private static final String FLINK_SINK = "flink.sink-id";
     private static final String FLINK_OPERATOR = "flink.operator-id";
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
     private static final String SPARK_QUERY = "spark.sql.streaming.queryId";
@@ -91,7 +92,7 @@ public final class SinkCheckpoints {
     public static boolean movedSince(Lineage table, Map<String, String> summary, long serial) {
         return positions(summary).keySet().stream()
                 .map(stream -> last(table, stream, summary))
-                .anyMatch(mark -> mark != null && mark.serial() > serial);
+                .anyMatch(last -> last != null && last.serial() > serial);
     }
 
     /**
@@ -114,7 +115,7 @@ public final class SinkCheckpoints {
         });
     }
 
-    /** Notes the marks of a snapshot that the table has. */
+    /** Notes the checkpoints of a snapshot that the table has. */
     static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
         positions(summary).forEach((stream, position) -> {
             Ancestry.Place place = requireNonNull(table.landed(snapshotId)).place();
@@ -137,6 +138,11 @@ public final class SinkCheckpoints {
         summary.forEach((key, value) -> {
             if (key.equals(FLINK_JOB)) {
                 positions.put("flink " + flinkSink(summary), value + " checkpoint " + summary.get(FLINK_CHECKPOINT));
+            } else if (key.equals(FLINK_SINK)) {
+                // A sink that writes this id looks for its last commit by it, and one job id can have had several.
+                positions.put(
+                        "flink-sink " + value + "/" + summary.getOrDefault(FLINK_OPERATOR, ""),
+                        "checkpoint " + summary.get(FLINK_CHECKPOINT));
             } else if (key.equals(SPARK_QUERY)) {
                 positions.put("spark " + value, "epoch " + summary.get(SPARK_EPOCH));
             } else if (key.startsWith(KAFKA_OFFSETS)) {
