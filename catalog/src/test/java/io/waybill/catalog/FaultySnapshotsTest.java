@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Snapshots that disagree with their own manifests are put right or refused. */
 class FaultySnapshotsTest {
@@ -466,10 +465,7 @@ class FaultySnapshotsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Manifests are split by the signs of two UUID fields at most, and the rest lose their ranges",
-            withExceptions = AssertionError.class)
-    void soDoesOneOfThreeUuidFields() {
+    void everyManifestOfThreeUuidFieldsHasRanges() {
         List<String> fields = List.of("u", "v", "w");
         table.updateSpec().removeField("part").commit();
         for (String field : fields) {

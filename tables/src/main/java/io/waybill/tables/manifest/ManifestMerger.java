@@ -125,7 +125,9 @@ public final class ManifestMerger {
     }
 
     private static long minCount(Definition table) {
-        return table.longProperty(TableProperties.MANIFEST_MIN_MERGE_COUNT, DEFAULT_MIN_COUNT);
+        // Sooner than this, a merge could leave as many manifests as it took.
+        int worthwhile = 2 * SplitBuilder.mostManifests(table.metadata().spec());
+        return table.longProperty(TableProperties.MANIFEST_MIN_MERGE_COUNT, Math.max(DEFAULT_MIN_COUNT, worthwhile));
     }
 
     private static long targetBytes(Definition table) {

@@ -18,20 +18,25 @@ import org.apache.iceberg.types.Types;
  * of a UUID as signed and others do not, so UUIDs of different signs go apart. Any other files go into one.
  */
 public final class SplitBuilder {
-    private static final int MAX_UUID_FIELDS = 2;
+    /** Each field multiplies the builders that are open at once by four. */
+    private static final int MAX_UUID_FIELDS = 4;
 
     private final int[] uuidFields;
     private final Supplier<ManifestBuilder> newBuilder;
     private final Map<Integer, ManifestBuilder> bySigns = new LinkedHashMap<>();
 
     public SplitBuilder(PartitionSpec spec, Supplier<ManifestBuilder> newBuilder) {
-        // With more fields, a merge would leave as many manifests as it took.
         this.uuidFields = givesRanges(spec) ? uuidFields(spec) : new int[0];
         this.newBuilder = newBuilder;
     }
 
     public static boolean givesRanges(PartitionSpec spec) {
         return spec.isPartitioned() && uuidFields(spec).length <= MAX_UUID_FIELDS;
+    }
+
+    /** The most manifests that one builder makes for a spec. */
+    static int mostManifests(PartitionSpec spec) {
+        return givesRanges(spec) ? 1 << (2 * uuidFields(spec).length) : 1;
     }
 
     /** The builder to which a file belongs. */
