@@ -1,8 +1,8 @@
 # A bad commit gets 400 for a file that only a tag past the 16th has
 
-- **Found by** the tester `t4-core`, a model. **Open,** after an attempt by a fixer, a model too.
+- **Found by** the tester `t4-core`, a model. It stayed open after an attempt by a fixer, a model too, and was **closed** later by [the answer "cannot tell"](../refusals-and-live-files.md).
 - **Cause:** each tag needs a census of its own, so `OtherBranches` looks at 16, and at no snapshot without a ref.
-- **Test:** `CleanUpStatusTest.aFileThatOnlyTheSeventeenthTagHas`, expected to fail.
+- **Test:** `CleanUpStatusTest.aFileThatOnlyTheSeventeenthTagHas`.
 - **Tried:** a census for every tag. One run each on a real node, on a busy machine, with one new file a tag, and two bad appends in a row:
 
   | Tags | Code | With a new file | With the last tag's file |

@@ -1,7 +1,7 @@
 # A request that removes a live file and adds it again gets 409
 
-- **Found by** the tester `t4-core`, a model. **Open:** no answer both lets a stock client retry and forbids its clean-up.
-- **Test:** `CleanUpStatusTest.aFileThatALosingRequestRemovesAndAddsAgain`, expected to fail. `RerunsTest.aTransactionThatDeletesAFileAndAddsItAgainMayLoseARace` needs the 409.
+- **Found by** the tester `t4-core`, a model. No answer both lets a stock client retry and forbids its clean-up, so [the 409 is now the rule](../refusals-and-live-files.md).
+- **Test:** `CleanUpStatusTest.aLosingRequestThatRemovesAFileAndAddsItAgainGetsTheConflictThatItsRetryNeeds`. `RerunsTest.aTransactionThatDeletesAFileAndAddsItAgainMayLoseARace` needs the 409.
 
 The fixer, a model too, read Iceberg 1.10.1:
 

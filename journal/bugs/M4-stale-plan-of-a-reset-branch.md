@@ -17,3 +17,4 @@
   and expiries not for two minutes.
 - **Limits:** a plan that is over a day old. A commit that fast-forwards main to a branch at main's own head and drops that branch is sent as a plain drop, and is taken for one.
 - **Rejected:** a tag or a refusal for every drop that asserts nothing, which would change each `DROP BRANCH`. Keeping the snapshot without a ref, which nobody would find.
+- **Later** [the count of refusals went](../dropped-branches.md), and `DroppedBranchesTest` replaced two of these test classes. The plan that is over a day old is a stated limit.

@@ -10,3 +10,5 @@
 - **Later:** a manifest whose range a faulty writer got wrong is copied with true ones too (`FaultySnapshotsTest.aRangeThatLeavesOutAFileIsPutRight`).
 - **Limit:** a spec with over two UUID fields, and a manifest that cannot be copied faithfully, still leave no ranges. Three fields have 64 combinations of signs,
   so a merge, which starts at 32 manifests, would never shorten the list.
+- **Later** the limit became four fields, and the default count at which a merge starts became twice the combinations, so 128 and 512 (`FaultySnapshotsTest.everyManifestOfThreeUuidFieldsHasRanges`).
+  Refusing such a spec with 400 would have refused what a plain catalog takes. Without any limit, one append could open a compressor for each of its files.

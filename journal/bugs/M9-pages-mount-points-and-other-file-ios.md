@@ -15,3 +15,4 @@
   `text/html` (`FaultyGatewayTest.aPageThatIsItselfInS3IsNoPresentFile`), and such a file gets 503.
 - **Left:** a page that the gateway itself fetches from S3, and that is empty or not HTML, is S3's reply in every way. A FileIO that does
   not use the AWS SDK shows the catalog no reply to judge. The second seal is made about 30 s after a cluster's first start.
+- **Later** all three were closed for a commit's data files, by [comparing storage's answers](../storage-answers.md) with what is known.

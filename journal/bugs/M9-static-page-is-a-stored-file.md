@@ -8,3 +8,4 @@
 - **Cost:** storage that answers an upload with a body is unusable. So is a file stored as HTML where no request id is sent.
 - **Left:** a page that is not HTML passes for a present file, and an empty page for a stored one. Each has a test that is expected
   to fail. Asking every reply for `x-amz-request-id` would close both, but would refuse stores that send none, such as the blob service.
+- **Later** both were closed by [comparing storage's answers](../storage-answers.md) with what is known.

@@ -14,3 +14,6 @@ or stall. The other three are gaps that a fix left, and d2cc0ff has them too.
 | Main is rolled back past a later run to a run's first snapshot. A day after that expires, the rerun gets 200 and doubles the part | Gap in 403ee725 | `RunParts.requireNone` asks only `receiptOf`, and not the lapsed spans | `HalfRunsTest.aPartIsKnownDaysAfterItHasExpiredThoughALaterRunWasRolledBack` |
 | A manifest is cut short at the end of an Avro block when the census is taken, and is put back. For up to 23 hours its live file gets 200 again | Gap in 8d9e6b00 | `CensusTaker` compares neither the live entries nor the length with the list's | `LostManifestsTest.oneThatIsCutShortAtTheEndOfABlockDoesNotPassForWhole` |
 | Two commits at once, each to 300 idle branches of one table, both get 503 at each of three sendings. On d2cc0ff one such commit is enough | Gap in 953be47e | The list holds 256 + 299 censuses, so each commit pushes out the other's | None: it needs the two commits held in step |
+
+The three finds about censuses are closed: the stale replacement and the two large commits in [refusals and live files](../refusals-and-live-files.md),
+and the manifest that was cut short in [storage's answers](../storage-answers.md).

@@ -6,3 +6,4 @@
 - **Fix:** it takes only as many as there is room for, and otherwise answers 422.
 - **Test:** `OldFilesTest.aBadCommitIsAnsweredThoughTheTableCannotKeepACensusOfEveryBranch`. The tester's script gets 422 in 0.4 s.
 - **Cost:** a table with 256 censuses may answer 422 where it answered 400.
+- **Later** a bad commit [stopped needing any census](../refusals-and-live-files.md), and that test went with the code.
