@@ -44,7 +44,7 @@ class OutsideManifestsTest extends OnOneTable {
     }
 
     @Test
-    void aTableThatHasOneTakesNoFileUntilItsLocationIsAdded() {
+    void aTableWithAnOutsideManifestTakesNoFileUntilItsLocationIsAdded() {
         Reply reply = call(Operation.APPEND, appendOf(live));
 
         assertThat(reply.status()).as(text(reply)).isEqualTo(503);
@@ -55,7 +55,7 @@ class OutsideManifestsTest extends OnOneTable {
     }
 
     @Test
-    void norDoesOneWhoseListIsOutside() {
+    void aTableWhoseListIsOutsideTakesNoFile() {
         widenTheWarehouse();
         catalog.create("other", Map.of("write.metadata.path", outside + "/metadata"));
         DataFile file = catalog.newFile(0);
@@ -79,7 +79,7 @@ class OutsideManifestsTest extends OnOneTable {
         Reply reply = catalog.owner.handle(
                 catalog.request(Operation.APPEND, NAME.name(), appendOf(live).toString(), denied));
 
-        assertThat(reply.status()).isEqualTo(503);
+        assertThat(reply.status()).isEqualTo(422);
         assertThat(text(reply)).doesNotContain(outside);
     }
 

@@ -41,9 +41,6 @@ final class Attempt {
     /** They are made under the lock of a table that the caller has no right to hold up. */
     private static final int MAX_DENIED_LOOK_UPS = 1000;
 
-    /** A conflict learns of each census that it lacks by an attempt of its own. */
-    private static final int MAX_CENSUSES_ONE_BY_ONE = 16;
-
     private final Commit commit;
     private final long beganMillis;
     private final Ledger ledger;
@@ -177,9 +174,8 @@ final class Attempt {
             prepareCensus(target, lane);
             return target.change().isMovable(preview) ? Outlook.MOVABLE : Outlook.STRICT;
         } catch (Refusal _) {
-            if (target.repeats().snapshots() > MAX_CENSUSES_ONE_BY_ONE) {
-                prepareCensus(target, lane);
-            }
+            // A conflict needs the census too, and a list outside the warehouse must not become a final refusal.
+            prepareCensus(target, lane);
             return doomed(target);
         }
     }

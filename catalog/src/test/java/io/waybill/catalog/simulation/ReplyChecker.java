@@ -116,7 +116,7 @@ final class ReplyChecker {
         boolean right = switch (outcome) {
             case "committed" ->
                 landingOf(attempt) != null || !truth.snapshotsOfItsRun(attempt).isEmpty();
-            case "refused" -> attempt.landing == null;
+            case "refused", "cannot-tell" -> attempt.landing == null;
             case "unseen" -> !hadLanded && !wasAnswered && !attempt.mayBeLost;
             case "expired" -> attempt.mayBeLost || world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
             default -> false;

@@ -85,7 +85,7 @@ public final class StandardCommit implements Change {
                 SentSnapshot previous = sent.get(snapshot.parentId());
                 if (sent.put(snapshot.id(), new SentSnapshot(snapshot, previous, expiry, isTransient, snapshots))
                         != null) {
-                    throw Refusal.alreadyCommitted("The commit adds snapshot " + snapshot.id() + " twice", null);
+                    throw Refusal.cannotTell("The commit adds snapshot " + snapshot.id() + " twice");
                 }
             } else if (update instanceof MetadataUpdate.SetSnapshotRef ref
                     && Updates.refOf(ref).isBranch()) {

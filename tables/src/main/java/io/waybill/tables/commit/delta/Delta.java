@@ -154,10 +154,9 @@ public record Delta(
         // An overwrite may replace a file by itself, and say so in its summary alone.
         if (!anew.isEmpty()
                 && (snapshot.is(DataOperations.REPLACE) || lost.size() + anew.size() > announcedRemovals(snapshot))) {
-            throw Refusal.alreadyCommitted(
+            throw Refusal.cannotTell(
                     "Snapshot %d marks %s as added, which its parent has: it must be marked as existing"
-                            .formatted(snapshot.id(), anew.getFirst().path()),
-                    null);
+                            .formatted(snapshot.id(), anew.getFirst().path()));
         }
     }
 
@@ -267,7 +266,7 @@ public record Delta(
 
     public static void requireEachListedOnce(SnapshotInfo snapshot, List<Manifest> list) {
         if (paths(list).size() < list.size()) {
-            throw Refusal.alreadyCommitted("Snapshot " + snapshot.id() + " lists a manifest twice", null);
+            throw Refusal.cannotTell("Snapshot " + snapshot.id() + " lists a manifest twice");
         }
     }
 

@@ -67,12 +67,11 @@ public final class LiveOnce {
     }
 
     private static Refusal staysLive(long snapshotId, String file) {
-        return Refusal.alreadyCommitted(
-                "Snapshot %d marks %s as deleted, but keeps it live in another entry".formatted(snapshotId, file),
-                null);
+        return Refusal.cannotTell(
+                "Snapshot %d marks %s as deleted, but keeps it live in another entry".formatted(snapshotId, file));
     }
 
     private static Refusal liveTwice(long snapshotId, String file) {
-        return Refusal.alreadyCommitted("Snapshot %d would have %s twice".formatted(snapshotId, file), null);
+        return Refusal.cannotTell("Snapshot %d would have %s twice".formatted(snapshotId, file));
     }
 }

@@ -107,10 +107,13 @@ public final class SinkCheckpoints {
                     && last.position().equals(position)
                     && !table.retains(last.snapshotId())
                     && table.ancestry().contains(headId, last.place(table)) != Ancestry.Answer.NO) {
+                String message =
+                        "Stream %s already committed %s, in snapshot %d".formatted(stream, position, last.snapshotId());
+                if (table.ancestry().contains(headId, last.place(table)) == Ancestry.Answer.UNKNOWN) {
+                    throw Refusal.cannotTell(message + ", which the branch may or may not have");
+                }
                 Lineage.Landed landed = table.landed(last.snapshotId());
-                throw Refusal.alreadyCommitted(
-                        "Stream %s already committed %s, in snapshot %d".formatted(stream, position, last.snapshotId()),
-                        landed == null ? null : landed.receipt());
+                throw Refusal.alreadyCommitted(message, landed == null ? null : landed.receipt());
             }
         });
     }
