@@ -314,7 +314,7 @@ components:
         | --- | --- | --- |
         | `IdempotencyKeyReusedException` | The key was decided for a different request | That request's outcome |
         | `IdempotencyKeyExpiredException` | The key was decided over 24 hours ago, is unseen and over 24 hours old, or may have been lost in a restore | Absent |
-        | `AlreadyCommittedException` | A file, snapshot id or stream position has landed before | That commit, unless only some of the files had landed |
+        | `AlreadyCommittedException` | Its run, snapshot id or stream position, or every one of its files, has landed before | That commit, unless the files landed in several |
         | `CannotTellException` | The catalog cannot tell whether the same work, or one of the files, has landed. The commit is not done | Absent |
         | `UnprocessableEntityException` | Another refusal that cannot rule out live files; the message gives the reason | Absent |
       content:

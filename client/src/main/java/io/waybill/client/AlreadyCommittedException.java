@@ -4,7 +4,7 @@ import org.apache.iceberg.exceptions.RESTException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A commit was refused because an earlier run of it, or some of its files, are known to have landed. That run may have
+ * A commit was refused because an earlier run of it, or all of its files, are known to have landed. That run may have
  * asked for less. Its files must not be deleted. A doubt is a {@link CannotTellException} instead.
  */
 public final class AlreadyCommittedException extends RESTException {

@@ -32,7 +32,7 @@ public record Outcome(
         UNSEEN,
         /** The key is too old for the catalog to tell whether it landed, and can no longer be used. */
         EXPIRED,
-        /** It was refused because an earlier run, or some of its files, had landed. Its files must not be deleted. */
+        /** It was refused because an earlier run, or all of its files, had landed. Its files must not be deleted. */
         DUPLICATE,
         /** It was refused because the catalog cannot tell whether its work has landed. Its files must not be deleted. */
         CANNOT_TELL

@@ -57,7 +57,7 @@ public final class Refusal extends RuntimeException {
         return new Refusal(Problem.CANNOT_TELL, message);
     }
 
-    /** The request's work, or one of its files, is known to have landed. Its sender may take that for "done". */
+    /** The request's work, or every one of its files, is known to have landed. Its sender may take that for "done". */
     public static Refusal alreadyCommitted(String message, @Nullable Receipt original) {
         return new Refusal(Problem.ALREADY_COMMITTED, message, original, false);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.waybill.catalog.Lake;
 import io.waybill.client.AlreadyCommittedException;
+import io.waybill.client.CannotTellException;
 import io.waybill.client.Commit;
 import io.waybill.client.Outcome;
 import io.waybill.client.WaybillCatalog;
@@ -396,7 +397,7 @@ class HonestOutcomesTest extends OnACluster {
                         .validateNoConflictingDeletes()::commit)
                 .isInstanceOf(ValidationException.class);
         assertThatThrownBy(replaceOld(run(Commit.create()).newOverwrite())::commit)
-                .isInstanceOf(AlreadyCommittedException.class);
+                .isInstanceOf(CannotTellException.class);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.catalog.Lake;
 import io.waybill.client.AlreadyCommittedException;
+import io.waybill.client.CannotTellException;
 import io.waybill.client.Commit;
 import io.waybill.client.Outcome;
 import io.waybill.client.WaybillCatalog;
@@ -223,7 +224,7 @@ class SavedKeysTest extends OnACluster {
         table.newAppend().appendFile(file).commit();
 
         assertThatThrownBy(table.newAppend().appendFile(file).appendFile(file(table))::commit)
-                .isInstanceOf(AlreadyCommittedException.class)
+                .isInstanceOf(CannotTellException.class)
                 .isNotInstanceOf(CleanableFailure.class)
                 .hasMessageContaining(file.location());
         assertHolds(observed, file);

@@ -164,7 +164,7 @@ public final class FileGuard {
         Map<String, Event> repeated = repeated(branch, historyOf(table, files), removed);
         repeated.values().removeIf(event -> event.fate != Fate.REWRITTEN);
         if (!repeated.isEmpty()) {
-            throw refusal(table, Long.MAX_VALUE, repeated, files.size());
+            throw refusal(table, Long.MAX_VALUE, repeated, files.size(), Set.of());
         }
     }
 

@@ -289,7 +289,9 @@ public final class Repeats {
             }
             if (!isConflict) {
                 requireUnencrypted(table, head, otherwise);
-                FileGuard.requireUnseen(table, files.added(), otherwise);
+                // What is wrong with a question would only puzzle the client's user.
+                FileGuard.requireUnseen(
+                        table, files.added(), followsConflict ? Refusal.conflict("The commit has failed") : otherwise);
                 if (!followsConflict && !files.added().isEmpty()) {
                     FileGuard.requireAllNoted(table, otherwise, ledger);
                 }
