@@ -43,9 +43,12 @@ A kept delete file needs two changes: an entry that has it, and no entry that ma
 
 ## Reruns
 
-A rerun has deleted files of the first run, so "already done" ruins the table, and landing it doubles rows. If it only adds files, the first run's are all in its manifests, so it
-lands without its own. If it replaces all that the first added, those are gone from storage, and only the rerun is readable, so it lands. Anything else would double rows, and gets 422.
-A rerun of a copy-on-write update looks like the second kind, and would be applied twice. No engine runs one in a transaction with an expiry, as far as I know.
+A rerun has deleted the first run's list, so "already done" ruins the table, and landing it doubles rows. But its own manifests still name the first run's files, as live or as deleted.
+So it lands with its changes undone, which gives the first run's rows a new list.
+
+I first let every rerun that replaces the first run's files land as sent, believing that its expiry had deleted them. A run on real nodes showed the file still there: with one ref,
+the library deletes only what *expired* snapshots removed. That mattered, since a rerun of a copy-on-write update looks like such a replacement, and would have been applied twice.
+Now it lands as sent only where those files are gone or have no entry, so that nothing else is readable. Anything that would double rows gets 422.
 
 ## What stays refused, and why
 

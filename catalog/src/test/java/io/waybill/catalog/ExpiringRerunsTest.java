@@ -3,12 +3,14 @@ package io.waybill.catalog;
 import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -74,10 +76,26 @@ class ExpiringRerunsTest extends OnOneTable {
     }
 
     @Test
-    void theRerunOfAnOverwriteTakesThePlaceOfTheFirst() {
+    void everyRerunOfAnOverwriteIsUndoneWhileTheFirstsFilesExist() {
         land(run(overwrite(first)));
+        Long rowId = rowIdOfTheOnlyFile();
 
         land(run(overwrite(again)));
+        land(run(overwrite(file(table))));
+
+        table.newFastAppend().commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        Lake.assertHolds(table, first);
+        assertThat(rowIdOfTheOnlyFile()).isEqualTo(rowId);
+    }
+
+    @Test
+    void theRerunOfAnOverwriteTakesThePlaceOfTheFirstWhoseFilesItHasDeleted() {
+        land(run(overwrite(first)));
+        Prepared rerun = run(overwrite(again));
+        catalog.io.deleteFile(first.location());
+
+        land(rerun);
 
         Lake.assertHolds(table, again);
     }
@@ -98,7 +116,11 @@ class ExpiringRerunsTest extends OnOneTable {
         land(Prepared.append(table, older));
         land(run(step(draft -> draft.newOverwrite().deleteFile(old).addFile(first))));
 
-        assertRefused(run(step(draft -> draft.newOverwrite().deleteFile(older).addFile(again))));
+        Prepared rerun =
+                run(step(draft -> draft.newOverwrite().deleteFile(older).addFile(again)));
+        catalog.io.deleteFile(older.location());
+
+        assertRefused(rerun);
     }
 
     @Test
@@ -119,6 +141,10 @@ class ExpiringRerunsTest extends OnOneTable {
         commit(run(overwrite(again)));
 
         Lake.assertHolds(table, first);
+    }
+
+    private @Nullable Long rowIdOfTheOnlyFile() {
+        return Iterables.getOnlyElement(table.newScan().planFiles()).file().firstRowId();
     }
 
     private void assertRefused(Prepared rerun) {

@@ -35,7 +35,7 @@ public final class EagerExpiry {
             new Once<>(() -> sent.values().stream().anyMatch(this::hasTaken));
     private final Warehouse warehouse;
 
-    /** The attempt, if any, which has found that the request repeats a run that only added files. */
+    /** The attempt, if any, which has found that the request is a rerun whose changes can be undone. */
     private @Nullable Lineage repeatedIn;
 
     public EagerExpiry(List<MetadataUpdate> updates, Warehouse warehouse) {
@@ -77,8 +77,8 @@ public final class EagerExpiry {
     }
 
     /**
-     * Whether a rerun lands, since it has deleted the files of its branch. One that only adds files lands without them. Any
-     * other must take the place of the first run, whose files it has deleted.
+     * Whether a rerun lands, since it has deleted the files of its branch. If its changes can be undone, it lands without
+     * them. Otherwise it must take the place of the first run, whose files it has deleted.
      *
      * @param last gives the request's last snapshot, unless that cannot land
      */
@@ -86,18 +86,19 @@ public final class EagerExpiry {
         if (!hasTakenABase(table) || last.get().isEmpty()) {
             return false;
         }
-        if (sent.values().stream().allMatch(step -> Delta.announcedRemovals(step) == 0)) {
+        OrphanedSnapshot left = last.get().getFirst();
+        if (sent.values().stream().allMatch(step -> Delta.announcedRemovals(step) == 0)
+                || (sent.size() == 1 && left.canRestoreWhatItRemoves())) {
             repeatedIn = table;
             return true;
         }
         // A compaction would hide the first run's rows in a new file, and only its last snapshot's id is known.
-        OrphanedSnapshot left = last.get().getFirst();
         return expiringBases.equals(List.of(firstRunId))
                 && sent.values().stream().noneMatch(step -> step.is(DataOperations.REPLACE))
                 && !left.hasFileBy(author -> sent.size() == 1 ? author == firstRunId : !sent.containsKey(author));
     }
 
-    /** Whether this attempt lands the request without the files that it adds. */
+    /** Whether this attempt lands the request without its changes to files. */
     boolean isRepeatIn(Draft draft) {
         return draft.lineage().equals(repeatedIn);
     }

@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +44,14 @@ final class ManifestRepairs {
 
     /** By path, the new manifests of this snapshot and of its ancestors in the request. */
     private final Map<String, Contents> written = new HashMap<>();
+
+    /** What becomes of an entry in a manifest that the request wrote. */
+    private enum Repair {
+        NONE,
+        LEAVE_OUT,
+        RESTORE,
+        RENUMBER
+    }
 
     /** @param parents those of its nearest ancestor in the request that stays */
     ManifestRepairs(Delta delta, @Nullable ManifestRepairs parents, EagerExpiry expiry, Manifests manifests) {
@@ -78,14 +85,17 @@ final class ManifestRepairs {
         Definition table = draft.definition();
         List<Manifest> list = new ArrayList<>();
         boolean isRepeat = expiry.isRepeatIn(draft);
-        Predicate<FileEntry> goes =
-                file -> dropsKeptDelete(file) || (isRepeat && expiry.sent(file.snapshotId()) != null);
         for (Manifest manifest : delta.list()) {
             Contents own = written.get(manifest.path());
-            if (own == null || own.entries().stream().noneMatch(goes.or(this::isStale))) {
+            Set<Repair> repairs = own == null
+                    ? Set.of()
+                    : own.entries().stream()
+                            .map(file -> repairOf(file, isRepeat))
+                            .collect(Collectors.toSet());
+            if (repairs.stream().allMatch(Repair.NONE::equals)) {
                 list.add(manifest);
-            } else if (!own.entries().stream().allMatch(goes)) {
-                list.add(write(table, manifest, uploads, copy -> copy(table, own, goes, copy)));
+            } else if (!repairs.equals(Set.of(Repair.LEAVE_OUT))) {
+                list.add(write(table, manifest, uploads, copy -> copy(table, requireNonNull(own), isRepeat, copy)));
             }
         }
         keptDeletes.stream()
@@ -96,19 +106,23 @@ final class ManifestRepairs {
         return list;
     }
 
-    private void copy(Definition table, Contents own, Predicate<FileEntry> goes, ManifestBuilder copy) {
+    private void copy(Definition table, Contents own, boolean isRepeat, ManifestBuilder copy) {
         // Row ids that entries inherit stay inherited, since the copy takes the same first row id.
         open(table, own, live -> {
             FileEntry file = live.entry();
-            if (goes.test(file)) {
-                return;
-            }
-            if (file.wasAddedBy(snapshot.id())) {
-                copy.add(live.numberedAs(file), file.dataSequenceNumber());
-            } else if (file.isLive()) {
-                copy.keep(isStale(file) ? live.renumbered(authorOf(file).sequenceNumber()) : live.numberedAs(file));
-            } else if (file.wasDeletedBy(snapshot.id())) {
-                copy.delete(live.numberedAs(file));
+            switch (repairOf(file, isRepeat)) {
+                case LEAVE_OUT -> {}
+                case RESTORE -> copy.keep(live.numberedAs(file));
+                case RENUMBER -> copy.keep(live.renumbered(authorOf(file).sequenceNumber()));
+                case NONE -> {
+                    if (file.wasAddedBy(snapshot.id())) {
+                        copy.add(live.numberedAs(file), file.dataSequenceNumber());
+                    } else if (file.isLive()) {
+                        copy.keep(live.numberedAs(file));
+                    } else if (file.wasDeletedBy(snapshot.id())) {
+                        copy.delete(live.numberedAs(file));
+                    }
+                }
             }
         });
     }
@@ -152,9 +166,15 @@ final class ManifestRepairs {
         return new WritersTypes(table, snapshot.schemaId()).spec(manifest.partitionSpecId());
     }
 
-    /** A later expiry would delete a file for such an entry, whatever other entries say. */
-    private boolean dropsKeptDelete(FileEntry file) {
-        return !file.isLive() && keptIdentities.contains(file.identity());
+    private Repair repairOf(FileEntry file, boolean isRepeat) {
+        if (!file.isLive() && keptIdentities.contains(file.identity())) {
+            // A later expiry would delete the file for this entry, whatever other entries say.
+            return Repair.LEAVE_OUT;
+        }
+        if (isRepeat && expiry.sent(file.snapshotId()) != null) {
+            return file.isLive() ? Repair.LEAVE_OUT : Repair.RESTORE;
+        }
+        return isStale(file) ? Repair.RENUMBER : Repair.NONE;
     }
 
     /** Whether the request adds the file, and it has another sequence number than the snapshot that does so. */

@@ -19,6 +19,7 @@ import io.waybill.tables.commit.delta.SentFiles.Contents;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -58,7 +59,7 @@ public final class OrphanedSnapshot {
     private final ManifestRepairs repairs;
     private final Delta delta;
 
-    /** A file that it adds and would have twice. That is no fault in a rerun which lands without its files. */
+    /** A file that it adds and would have twice. That is no fault in a rerun which lands without its changes. */
     private @Nullable FileEntry doubled;
 
     /**
@@ -115,16 +116,30 @@ public final class OrphanedSnapshot {
         return delta.staleList() || expiry.isRepeatIn(draft) || !list.equals(delta.list()) ? list : null;
     }
 
-    /** A rerun that lands without its files says that it adds none, and has its base's totals. */
+    /** A rerun that lands without its changes says that it makes none, and has its base's totals. */
     public SnapshotInfo landsAs(Draft draft) {
         if (!expiry.isRepeatIn(draft)) {
             return snapshot;
         }
         SnapshotInfo base = draft.lineage().snapshot(steps.getFirst().parentId());
         Map<String, String> summary = new LinkedHashMap<>(snapshot.summary());
-        summary.keySet().removeIf(key -> key.startsWith("added-") || key.startsWith("total-"));
+        summary.keySet()
+                .removeIf(key ->
+                        Stream.of("added-", "deleted-", "removed-", "total-").anyMatch(key::startsWith));
         summary.putAll(Maps.filterKeys(base == null ? Map.of() : base.summary(), key -> key.startsWith("total-")));
         return with(summary, snapshot.firstRowId(), snapshot.addedRows());
+    }
+
+    /** Whether each file that it removes has an entry that says so, and is still in storage. */
+    boolean canRestoreWhatItRemoves() {
+        List<String> removed = delta.created().stream()
+                .flatMap(it -> it.entries().stream())
+                .filter(file -> file.wasDeletedBy(snapshot.id()))
+                .map(FileEntry::path)
+                .toList();
+        Warehouse warehouse = manifests.warehouse();
+        return removed.size() == Delta.announcedRemovals(snapshot)
+                && !warehouse.parallel().map(removed, warehouse::exists).contains(false);
     }
 
     /** Whether it has a live file that one of these snapshots added. */
