@@ -87,7 +87,7 @@ the Java library, which the other tests cover.
 | Check | Who would meet it | Verdict |
 | --- | --- | --- |
 | Statistics of an unknown type | Presto, Hive | **Lands now** |
-| A position delete file in format 3 | ClickHouse: all 99 tries of a DELETE got 400. The spec forbids writing one, and has readers apply it | **Lands now,** unless a deletion vector may hide it |
+| A position delete file in format 3 | ClickHouse: all 99 tries of a DELETE got 400. | Kept, as below |
 | More partition fields than the listed spec has | Paimon, which lists everything under spec 0, and gives its own spec another number | **Lands now** for data files and vectors. Other delete files would reach the wrong rows |
 | Files lost without a count | Icebird, DuckDB | **Lands now,** as above |
 | A delete file in format 1, or a vector in format 2 | StarRocks, by a report of its own bug | Kept: the format has no place for them |
@@ -106,6 +106,10 @@ the Java library, which the other tests cover.
 | Over 1,000 parents in one commit, and the limits on runs | None | Kept |
 | A `key-id` on a list that is not encrypted; confined writers; overwritten manifests; a namespace outside the warehouse | None that keeps to its grant | Kept: they are access control |
 | A doubtful removal of a branch; expiry in a transaction; repeated runs and files; missing files at a register or an undrop | Any | Not a matter of a request's shape. They have journal entries of their own |
+
+Position deletes in format 3 are the one case in which our two rules disagree: a plain catalog takes them, and the table spec forbids adding them. Commit 337afab3 lets them land
+unless a deletion vector may hide them from readers. With it ClickHouse's DELETE and UPDATE worked, and ClickHouse and PyIceberg read the right rows. We took it back, because
+accepting what the format forbids had been a bug of its own, whose check we had promised to keep. ClickHouse can delete in format 2.
 
 ## The differential test
 

@@ -290,7 +290,7 @@ class FaultySnapshotsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 2, false", "2, 1, true"})
+    @CsvSource({"2, 3, true", "3, 2, false", "2, 1, true"})
     void aDeleteFileThatTheFormatForbidsIsRefused(int writtenFor, int formatVersion, boolean positions) {
         recreate(writtenFor);
         Prepared delete = Prepared.of(
@@ -304,6 +304,8 @@ class FaultySnapshotsTest {
         OnOneTable.snapshotIn(request).remove(List.of("first-row-id", "added-rows"));
         if (formatVersion == 1) {
             OnOneTable.snapshotIn(request).remove("sequence-number");
+        } else if (formatVersion == 3) {
+            OnOneTable.snapshotIn(request).put("first-row-id", 0).put("added-rows", 0);
         }
 
         assertRefused(request, 400, "takes no new delete file");

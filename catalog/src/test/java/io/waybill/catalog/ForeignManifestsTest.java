@@ -19,12 +19,9 @@ import org.apache.avro.file.DataFileStream;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericDatumWriter;
-import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
-import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
@@ -103,57 +100,6 @@ class ForeignManifestsTest {
         Lake.assertHolds(table, file);
         table.newDelete().deleteFile(file.location()).commit();
         Lake.assertHolds(table);
-    }
-
-    /** ClickHouse writes such files. Readers apply them, but not to a data file that has a vector. */
-    @ParameterizedTest
-    @CsvSource({
-        "none, false, 200",
-        "elsewhere, false, 200",
-        "beside, true, 200",
-        "beside, false, 400",
-        "same, true, 400"
-    })
-    void positionDeletesLandInFormat3UnlessAVectorMayHideThem(String vector, boolean namesItsFile, int status) {
-        table.updateProperties()
-                .set(TableProperties.FORMAT_VERSION, "3")
-                .set(TableProperties.MANIFEST_MERGE_ENABLED, "false")
-                .commit();
-        Map<String, DataFile> files =
-                Map.of("same", catalog.newFile(1), "beside", catalog.newFile(1), "elsewhere", catalog.newFile(2));
-        TestCatalog.metadata(commit(Prepared.append(table, files.values().toArray(DataFile[]::new))));
-        if (files.containsKey(vector)) {
-            table.newRowDelta()
-                    .addDeletes(catalog.newDeletes(files.get(vector), false, 3))
-                    .commit();
-        }
-        table.refresh();
-        DeleteFile deletes = catalog.newDeletes(catalog.newFile(1), false, 3);
-        Prepared delete =
-                Prepared.of(table, t -> t.newRowDelta().addDeletes(deletes).commit());
-        AvroEdits.edit(
-                catalog.io,
-                delete.snapshot().deleteManifests(catalog.io).getFirst().path(),
-                entries -> {
-                    GenericRecord file = (GenericRecord) entries.getFirst().get("data_file");
-                    file.put("file_format", "PARQUET");
-                    file.put("content_offset", null);
-                    file.put("content_size_in_bytes", null);
-                    file.put(
-                            "referenced_data_file",
-                            namesItsFile ? files.get("same").location() : null);
-                });
-
-        Reply reply = commit(delete);
-
-        assertThat(reply.status()).as(text(reply)).isEqualTo(status);
-        table.refresh();
-        assertThat(table.newScan().planFiles())
-                .filteredOn(
-                        task -> task.file().location().equals(files.get("same").location()))
-                .flatMap(FileScanTask::deletes)
-                .filteredOn(file -> file.location().equals(deletes.location()))
-                .hasSize(status == 200 ? 1 : 0);
     }
 
     @Test

@@ -68,6 +68,20 @@ public record SnapshotInfo(
                 id, parentId, sequenceNumber, millis, summary, manifestList, schemaId, firstRowId, addedRows, keyId);
     }
 
+    public SnapshotInfo withSummary(Map<String, String> other) {
+        return new SnapshotInfo(
+                id,
+                parentId,
+                sequenceNumber,
+                timestampMillis,
+                other,
+                manifestList,
+                schemaId,
+                firstRowId,
+                addedRows,
+                keyId);
+    }
+
     public boolean is(String operation) {
         return operation.equals(summary.get(OPERATION));
     }

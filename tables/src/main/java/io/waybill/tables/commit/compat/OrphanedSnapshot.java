@@ -224,7 +224,7 @@ public final class OrphanedSnapshot {
                     .formatted(snapshot.id()));
         }
         Delta.requireNoneBorrowed(snapshot, created);
-        DeletionVectors.requireOneForEachFile(snapshot, added, entries, () -> carried, manifests);
+        DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
         ListClaims claims = new ListClaims(withAllRowIds(), sentList, baseList, created);
         if (!(claims.hold() || canBePutRight(claims.list(), baseList, created))
                 || created.stream().anyMatch(it -> it.manifest().sequenceNumber() > snapshot.sequenceNumber())

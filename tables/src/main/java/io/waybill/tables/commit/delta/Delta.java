@@ -109,7 +109,7 @@ public record Delta(
         }
         requireConsistent(snapshot, list, added, removed);
         requireNoneBorrowed(snapshot, created);
-        DeletionVectors.requireOneForEachFile(snapshot, added, entries, () -> carried, manifests);
+        DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
         NeededDeletes needed = NeededDeletes.among(removed, added, parentList, manifests);
         // A snapshot that is not exact cannot be written again, and so keeps its sizes.
         Map<String, Long> sizes = new HashMap<>();

@@ -406,7 +406,11 @@ public final class SentSnapshot {
     }
 
     private void requireAddable(FileEntry file, int formatVersion) {
-        boolean forbidden = formatVersion == 1 || (formatVersion == 2 && file.isVector());
+        // A request may write in one version and then upgrade.
+        boolean forbidden = formatVersion == 1
+                || (file.isVector()
+                        ? formatVersion == 2
+                        : !file.deletesByEquality() && formatVersion >= 3 && sent.firstRowId() != null);
         if (!file.isData() && forbidden) {
             throw Refusal.badRequest("Format version %d takes no new delete file of the kind of %s"
                     .formatted(formatVersion, file.path()));

@@ -99,17 +99,7 @@ public final class Summaries {
                 summary,
                 ADDED_FILE_SIZE_PROP,
                 delta.added().stream().mapToLong(size).sum());
-        return new SnapshotInfo(
-                snapshot.id(),
-                snapshot.parentId(),
-                snapshot.sequenceNumber(),
-                snapshot.timestampMillis(),
-                summary,
-                snapshot.manifestList(),
-                snapshot.schemaId(),
-                snapshot.firstRowId(),
-                snapshot.addedRows(),
-                snapshot.keyId());
+        return snapshot.withSummary(summary);
     }
 
     /** As in Iceberg, a count of zero is left out. */
