@@ -59,10 +59,16 @@ Now it lands as sent only where those files are gone or have no entry, so that n
 
 - A snapshot keeps numbers that a commit to another branch has taken meanwhile. Only `REPLACE TABLE` gets that far, and on a plain catalog it would erase the other commit.
 - A file that expired steps both added and compacted leaves no entry if a later step drops that manifest. The guard then does not know it.
+- If an expired compaction drops a needed delete file and a later step rewrites its output, nothing shows the loss on a cold node. The rows come back, as on a plain catalog.
+- Where the base's list is gone, its summary's totals stand in for it. A writer that has overstated them makes a sound transaction look as if it lost files, and it gets 409.
 
 ## Evidence
 
 `TransactionEquivalenceTest` sends the same random transactions to Iceberg's in-memory catalog and to Waybill, and compares the files and deletes of every snapshot that a ref reaches.
+With `-Dseeds=600` all 4,800 transactions agreed, on formats 1 to 3, warm, cold, after a register and after a day. It has no rivals, no changes of schema or spec, and only Iceberg 1.12.
+
+Switching off each of the repairs and checks above made its test fail, but for the check by summaries. A fast append carries the manifest that marks the delete file as deleted, so that test
+never needed the summaries. It now uses a merging append too, which drops that manifest.
 
 Two wrong guesses in the test itself. It took over ten minutes, nearly all of it the library polling its thread pools. And moving the catalog's clock a day ahead makes the library refuse
 the table's timestamps, so the test starts in the past.

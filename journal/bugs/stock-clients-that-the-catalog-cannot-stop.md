@@ -7,7 +7,7 @@ each from the catalog. Waybill's own clients have none of these but the last.
 
 `RemoveSnapshots.commit` calls `ops.commit` and then `cleanExpiredSnapshots`. In a transaction, `ops` is `TransactionTableOperations`, whose `commit` and `refresh` only set
 and return a field. So the files are deleted, straight from storage, before the first request about them. The catalog has seen only a load. Showing `gc.enabled=false` in
-every load would stop it, and every other expiry too. **No fix is possible.** Test: `StockLibraryTest.anExpiryInATransactionThatFailsDeletesNothing`.
+every load would stop it, and every other expiry too. **No fix is possible** for a transaction that fails. [A sound one lands](../expiry-in-a-transaction.md). Test: `StockLibraryTest.anExpiryInATransactionThatFailsDeletesNothing`.
 
 ## An expiry deletes a Puffin file with live deletion vectors
 

@@ -18,13 +18,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Transactions with an expiry that would show wrong rows if they landed as Iceberg's library sends them. */
 @ParameterizedClass
-@CsvSource({"2, false", "2, true", "3, false", "3, true"})
+@CsvSource({"2, false, false", "2, false, true", "2, true, true", "3, false, true", "3, true, false", "3, true, true"})
 class ExpiringRepairsTest extends OnOneTable {
     @Parameter(0)
     int format;
 
     @Parameter(1)
     boolean isCold;
+
+    /** A merging append drops its parent's manifests that only mark files as deleted. */
+    @Parameter(2)
+    boolean merges;
 
     private DataFile input;
     private DataFile output;
@@ -91,9 +95,18 @@ class ExpiringRepairsTest extends OnOneTable {
                 .rewriteIf(manifest -> manifest.sequenceNumber() > 3)
                 .clusterBy(_ -> 0)
                 .commit();
-        append(table);
+        table.newFastAppend().appendFile(catalog.newFile(0)).commit();
         table.newRowDelta().addDeletes(catalog.newDeletes(input, true, format)).commit();
-        transaction.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        // The second expiry would try for seconds to read a manifest that the first had deleted.
+        transaction
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .deleteWith(file -> {
+                    if (file.contains("/snap-")) {
+                        catalog.io.deleteFile(file);
+                    }
+                })
+                .commit();
         if (isCold) {
             catalog.failOver();
         }
@@ -154,7 +167,9 @@ class ExpiringRepairsTest extends OnOneTable {
     }
 
     private void append(Table draft) {
-        draft.newFastAppend().appendFile(catalog.newFile(0)).commit();
+        (merges ? draft.newAppend() : draft.newFastAppend())
+                .appendFile(catalog.newFile(0))
+                .commit();
     }
 
     private static void expire(Table draft, int kept) {
