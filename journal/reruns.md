@@ -1,5 +1,7 @@
 # When a rerun is "done"
 
+Lines and records stay, but [one rule](one-rule-for-runs.md) has replaced the spans, milestones and chains below.
+
 ## The problem
 
 A writer's record was one row, its highest number, and knew nothing of branches. Small programs against a real cluster

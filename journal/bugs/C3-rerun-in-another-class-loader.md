@@ -6,4 +6,4 @@
 - **Fix:** a transaction under the caller's `Commit` is refused in that layout, as the last release did with an `IllegalAccessError`. A plain transaction that has handed out its table is never sent as built, since its steps are unknown.
 - **Test:** `OtherClassLoaderTest.aTransactionUnderTheCallersCommitIsRefused` and `aStepMadeFromATransactionsTableNeedsNoRetryAfterARivalsAppend`.
 - **Cost:** `under(commit).newTransaction()` and `under(commit).manageSnapshots()` need one class loader.
-- **Left:** a writer that is named in the summary of a step from `transaction.table()` (`aWritersRerunFromATransactionsTableIsNotCleanable`).
+- **Left then, and fixed since:** a writer that is named in the summary of a step from `transaction.table()` (`aWritersRerunFromATransactionsTableIsNotCleanable`).

@@ -12,3 +12,5 @@
   Nothing is left of one that has expired. Of one that has not, a register would have to read the manifests.
 - **Rejected:** refusing a lower checkpoint whose files are old in storage. It rests on storage's clock, which `FileIO` shows only in listings, and would stop for good
   a job that counts from 1 and commits late.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). A commit from before a register now gets "cannot tell", if this catalog had the table.

@@ -8,3 +8,5 @@
 - **Cost:** a register reads two more rows for each snapshot with a run, and a secured one's `Origin` lists the run twice. Earlier releases read that row as it is.
 - **Not fixed:** if the run came from an open cluster, another catalog or an earlier release's register, and a third principal picks it, it still lands twice (`alsoIfAThirdPrincipalPicksIt`).
   Records are keyed by principal first, so finding every principal's takes a scan. Recording the rerun as anyone's too was rejected: it would answer another principal's run of that name as done.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). A secured cluster now picks no run without an owner, which closes the third principal's case.

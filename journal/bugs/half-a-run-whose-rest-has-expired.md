@@ -8,3 +8,5 @@
 - **Cost:** a register reads a row of the original for each snapshot that names a writer's run. Nothing new is stored.
 - **Not fixed:** nothing shows the half if the catalog no longer has that table, or if the snapshot's line began in the first storage format.
   `HalfRunsTest.alsoIfItsTableIsErasedByThen` is marked as expected to fail.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). The part now gets "cannot tell" also when its table has been erased.

@@ -17,3 +17,5 @@ or stall. The other three are gaps that a fix left, and d2cc0ff has them too.
 
 The three finds about censuses are closed: the stale replacement and the two large commits in [refusals and live files](../refusals-and-live-files.md),
 and the manifest that was cut short in [storage's answers](../storage-answers.md).
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). The first two finds are now required "cannot tell" answers, and the fourth is fixed.

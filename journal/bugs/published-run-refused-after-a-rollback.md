@@ -6,3 +6,5 @@
 - **Fix:** it lands if one of its branches has lost it, and every branch that it moves off the run still ends in the run's own snapshot. So it discards no later commit there.
 - **Test:** `RerunsTest.aPublishedRunThatWasRolledBackLandsAgainThroughItsAuditBranch`.
 - **Left:** if the audit branch has gone on since, the rerun gets 422 until that branch is reset in a commit of its own. The catalog cannot tell which of the two branches matters.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). Such a rerun now gets "cannot tell" until the audit branch has lost the run too.

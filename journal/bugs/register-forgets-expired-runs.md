@@ -12,3 +12,5 @@
 
 - **Cost:** an unplaced number gets 422 on every branch with expired history, also one that lacks it. If the rest lie on over 16 lines
   of the original, that is each writer's every number so far. A commit of a run reads two more rows. Nothing new is stored.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). The highest numbers now outlive the table, under its UUID.

@@ -7,3 +7,5 @@
 - **Test:** `HalfRunsTest`. `aRegisteredRunLandsAgainIfItsLastSnapshotIsRolledBack` required the doubling. It now requires the 422, and the landing once the rest is rolled back too.
 - **Cost:** a run of several snapshots writes up to three more rows, of kinds that earlier releases read and expire alike, and each writer's commit reads a few more. A rerun is refused even if repeating its first part would be harmless, as with an upsert.
 - **Not fixed:** runs that earlier releases recorded, or that were registered from another catalog, have no such record and land again as before. Without one it would take a walk of the branch at every commit.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). A register now records parts, and a lapsed part gets "cannot tell".

@@ -6,3 +6,5 @@
 - **Test:** `RerunsTest.theRerunOfARunThatCreatedPublishedAndDroppedItsBranchIsDone`, and `butNotOneThatStartsItsBranchFurtherBack`.
 - **What failed:** the first version called a run done that had gone on on main and lost that last snapshot, since the snapshot on its own branch counts as whole. A snapshot no longer repeats one from a branch that the same request feeds into its own: `HalfRunsTest.aPartThatCameThroughAnotherBranchDoesNotPassForTheRest`.
 - **Left:** a rerun still gets 422 if another commit lands between its load and its request, or if it resets a branch that it keeps. Nothing is applied.
+
+The rule has since changed: see [one rule for runs](../one-rule-for-runs.md). The remaining 422 is the intended answer.
