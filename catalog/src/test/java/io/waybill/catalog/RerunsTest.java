@@ -290,7 +290,7 @@ class RerunsTest extends OnOneTable {
 
     @ParameterizedTest
     @EnumSource(names = {"WRITER", "SPARK"})
-    void aRunThatTheFirstStorageFormatStagedIsNeitherMadeAgainNorPicked(Engine engine) {
+    void aRunThatTheFirstStorageFormatStagedIsPublishedOnceAndNotMadeAgain(Engine engine) {
         fresh().newAppend().appendFile(file(table)).commit();
         long staged = lands(commit(prepare(engine, 7, null)));
         keepOnlyWhatTheFirstFormatDid(engine, 7, staged);
@@ -299,7 +299,32 @@ class RerunsTest extends OnOneTable {
 
         Prepared pick =
                 Prepared.of(fresh(), t -> t.manageSnapshots().cherrypick(staged).commit());
-        assertCannotTell(commit(pick));
+        long published = lands(commit(pick));
+
+        isDone(run(engine, 7), published);
+        assertThat(Lake.live(fresh(), MAIN)).hasSize(3);
+    }
+
+    /** Releases up to 6335daf kept the lapsed numbers beside the highest landing, in a row that is now replaced. */
+    @Test
+    void aRunThatAnEarlierReleaseLetLapseNeverLandsAgain() {
+        long id = lands(run(Engine.WRITER, 5));
+        long tableId = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+        Lineage.Landed landed = new Lineage(tableId, new Overlay(catalog.ledger.rows(), List.of())).landed(id);
+        Packer row = landed.receipt()
+                .write(landed.place().write(new Packer().number(5).flag(false)));
+        row.number(2).number(1).number(1).number(3).number(3).number(landed.serial());
+        Packer key = RowKind.HIGHEST_RUN.of(tableId).tag(0).text("").text("nightly");
+        catalog.ledger
+                .propose(new Command(null, List.of(), List.of(new Edit.Put(key.pack(), row.pack()))))
+                .join();
+        fresh().manageSnapshots().createBranch("audit").commit();
+
+        lands(run(Engine.WRITER, 6, "audit"));
+
+        assertCannotTell(run(Engine.WRITER, 3));
+        isDone(run(Engine.WRITER, 5), id);
+        lands(run(Engine.WRITER, 4));
     }
 
     @ParameterizedTest

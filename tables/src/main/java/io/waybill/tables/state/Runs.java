@@ -58,6 +58,19 @@ public final class Runs {
                 && (!mayBeForgotten(run, headId) || listsAll(run));
     }
 
+    /**
+     * Whether a run that the first storage format staged may be cherry-picked to the branch. That format landed each
+     * number once, and every later landing is in the record for as long as the staged snapshot is kept.
+     */
+    public boolean awaitsPublication(Run run, @Nullable Long headId) {
+        List<Landing> landings = landingsOf(run);
+        if (landings.isEmpty() || !landings.stream().allMatch(landing -> has(headId, landing) == Answer.NO)) {
+            return false;
+        }
+        long first = landings.getLast().receipt().snapshotId();
+        return table.retains(first) && Origin.of(table, first).runs().isEmpty();
+    }
+
     /** Whether any landing of the run is known, on any branch or none. */
     public boolean hasRecordOf(Run run) {
         return !landingsOf(run).isEmpty();

@@ -92,7 +92,9 @@ final class RunRule {
             if (receipt != null && !run.isPart()) {
                 throw Refusal.alreadyCommitted(run.describe() + " is on the branch already", receipt);
             }
-            requireLacking(run);
+            if (!runs.awaitsPublication(run, headId)) {
+                requireLacking(run);
+            }
             boolean hasOwner = picked.stream()
                     .anyMatch(it -> !it.principal().isEmpty() && it.of("").equals(run.of("")));
             if (run.kind() == Run.Kind.WRITER && !sender.isEmpty() && !hasOwner) {

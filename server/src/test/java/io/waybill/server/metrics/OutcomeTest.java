@@ -1,0 +1,18 @@
+package io.waybill.server.metrics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.catalog.Reply;
+import io.waybill.protocol.Problem;
+import org.junit.jupiter.api.Test;
+
+class OutcomeTest {
+    @Test
+    void cannotTellIsCountedApartFromOtherRefusals() {
+        String misleading = "\"type\":\"CannotTellException\"";
+
+        assertThat(Outcome.of(Reply.error(Problem.CANNOT_TELL, "No record"))).isEqualTo(Outcome.CANNOT_TELL);
+        assertThat(Outcome.of(Reply.error(Problem.ALREADY_COMMITTED, misleading)))
+                .isEqualTo(Outcome.REFUSED);
+    }
+}
