@@ -29,6 +29,8 @@ No rule can be exact, so each option gives up either a legal drop or a raced com
 | Removes a branch that had a twin, or was aged only by main's snapshot, and also expires snapshots | A stale expiry, which plans again and then leaves the branch alone | 409, always |
 | The same, and nothing else | A deliberate drop | Lands at once. A tag keeps the head for a week |
 
+A stock transaction deletes the files of what it expires before it is sent, so a refusal breaks its table, even with no rival. If storage shows that this has happened, every row lands under the tag.
+
 The note that says "aged or had a twin" gained one byte for the second row. A note from the last release has none, and so counts as the last row.
 
 ## What it costs

@@ -291,7 +291,10 @@ class CleanUpStatusTest extends OnOneTable {
                 .then(draft -> draft.newAppend().appendFile(fresh).commit());
         land(Prepared.append(table, live));
 
-        assertThat(typeOf(call(Operation.APPEND, appendOf(live)))).isEqualTo(Problem.ALREADY_COMMITTED.type());
+        assertThat(json(call(Operation.APPEND, appendOf(live)))
+                        .at("/error/type")
+                        .asText())
+                .isEqualTo(Problem.ALREADY_COMMITTED.type());
         assertCannotTell(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), live, fresh)), "1 of these 2");
         assertCannotTell(call(Operation.APPEND, TestCatalog.appendOf(table.spec(), fresh, fresh)), "twice");
         Stream.of(withAProperty, withADelete, inTwoSteps).forEach(it -> assertCannotTell(commit(it), live.location()));
@@ -500,11 +503,7 @@ class CleanUpStatusTest extends OnOneTable {
 
     private static void assertCannotTell(Reply reply, String words) {
         assertThat(TestCatalog.text(reply)).contains(words);
-        assertThat(typeOf(reply)).isEqualTo(Problem.CANNOT_TELL.type());
-    }
-
-    private static String typeOf(Reply reply) {
-        return json(reply).at("/error/type").asText();
+        assertCannotTell(reply);
     }
 
     private int onTheEmptyTable(DataFile file) {

@@ -13,6 +13,7 @@ import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -182,6 +183,26 @@ class DroppedBranchesTest extends OnOneTable {
         catalog.advance(Duration.ofDays(2));
         catalog.owner.sweep(_ -> true);
         assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("main", "aged", "twin", "waybill-head");
+    }
+
+    /** Iceberg's library deletes the expired files before it sends the transaction. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTransactionThatDropsABranchAndHasDeletedExpiredFilesLands(boolean appends) {
+        long first = land(Prepared.append(table, Lake.file(table))).snapshot().snapshotId();
+        long second = land(Prepared.append(table, Lake.file(table))).snapshot().snapshotId();
+        long head = land(appendToBranch()).snapshot().snapshotId();
+        Transaction steps = table.newTransaction();
+        steps.manageSnapshots().removeBranch("aged").commit();
+        if (appends) {
+            steps.newAppend().appendFile(Lake.file(table)).commit();
+        }
+        steps.expireSnapshots().expireSnapshotId(appends ? second : first).commit();
+
+        steps.commitTransaction();
+
+        assertThat(Lake.live(table, "main")).hasSize(appends ? 3 : 2);
+        assertThat(Lake.live(table, "waybill-dropped-" + head)).hasSize(2);
     }
 
     /** Returns the head of the branch that it has dropped, with one request. */

@@ -176,7 +176,7 @@ public final class StandardCommit implements Change {
         Set<String> overtaken = overtakenBranches(draft);
         gained.note(draft);
         Definition before = draft.isNew() ? null : draft.definition();
-        StalePlans.refuse(draft, updates, requirements);
+        StalePlans.refuse(draft, updates, requirements, expiry);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
         List<MetadataUpdate> safe = puffinFiles.safeUpdates(draft);
         Updates applier = new Updates(draft, safe, warehouse);

@@ -25,6 +25,11 @@ public final class HeadTag {
         }
     }
 
+    /** Sets it when the draft is finished. Sooner, it would hold main's old head, which a later update may remove. */
+    public static void setAtEnd(Draft draft) {
+        draft.lineage().rows().put(dueKey(draft), new byte[0]);
+    }
+
     public static boolean is(String name, @Nullable SnapshotRef ref) {
         return name.equals(NAME)
                 && ref != null
@@ -49,7 +54,7 @@ public final class HeadTag {
             draft.setRef(NAME, SnapshotRef.tagBuilder(head).maxRefAgeMs(FOREVER).build());
         } else if (head == null) {
             // As after a REPLACE without rows. By itself it would keep the old rows for ever.
-            draft.lineage().rows().put(dueKey(draft), new byte[0]);
+            setAtEnd(draft);
             if (draft.refs().containsKey(NAME)) {
                 draft.removeRef(NAME);
             }

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.iceberg.MetadataUpdate;
@@ -23,21 +24,24 @@ import org.apache.iceberg.SnapshotRef;
  * commit can make the same request as a deliberate drop. This guard runs before a standard commit's updates, and judges
  * such a removal by the branch's {@linkplain FormerHeads last day}.
  *
- * <p>A removal that a stale plan would explain is refused, however often it comes. The exception is the plain drop of a
- * branch that was written to after it was forked, which is everyday work: that lands, and a tag keeps the head.
+ * <p>A removal that a stale plan would explain is refused, however often it comes. Two kinds land instead, and a tag keeps
+ * the head: the plain drop of a newly forked branch, which is everyday work, and a transaction that has already deleted
+ * the files of what it expires, whose refusal would break the table.
  */
 public final class DroppedBranches {
     private static final String TAG_PREFIX = "waybill-dropped-";
     private static final Duration TAG_LIFETIME = Duration.ofDays(7);
 
     private final Draft draft;
+    private final EagerExpiry expiry;
     private final Set<String> unasserted = new TreeSet<>();
     private final Map<String, Long> headsAfter = new HashMap<>();
     private final Set<Long> targets = new HashSet<>();
     private final Set<Long> expired = new HashSet<>();
 
-    private DroppedBranches(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
+    private DroppedBranches(Draft draft, List<MetadataUpdate> updates, Requirements requirements, EagerExpiry expiry) {
         this.draft = draft;
+        this.expiry = expiry;
         draft.refs().forEach((name, ref) -> {
             if (!HeadTag.is(name, ref)) {
                 headsAfter.put(name, ref.snapshotId());
@@ -62,9 +66,9 @@ public final class DroppedBranches {
     }
 
     /** @param draft before any update is applied */
-    static void guard(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
+    static void guard(Draft draft, List<MetadataUpdate> updates, Requirements requirements, EagerExpiry expiry) {
         if (updates.stream().anyMatch(MetadataUpdate.RemoveSnapshotRef.class::isInstance)) {
-            DroppedBranches request = new DroppedBranches(draft, updates, requirements);
+            DroppedBranches request = new DroppedBranches(draft, updates, requirements, expiry);
             request.unasserted.forEach(request::guard);
         }
     }
@@ -88,21 +92,34 @@ public final class DroppedBranches {
         if (targets.contains(head) || expired.contains(head)) {
             return;
         }
-        if (targets.stream().anyMatch(target -> FormerHeads.wasAt(draft, name, target))) {
-            throw mayHaveMissed(name, head, "drop the branch in a commit of its own");
+        boolean mayBeRename = targets.stream().anyMatch(target -> FormerHeads.wasAt(draft, name, target));
+        boolean mayBeExpiry =
+                FormerHeads.wasRemovable(draft, name) && !FormerHeads.isAged(draft, branch) && isDiscarded(head);
+        if (!mayBeRename && !mayBeExpiry) {
+            return;
         }
-        if (FormerHeads.wasRemovable(draft, name) && !FormerHeads.isAged(draft, branch) && isDiscarded(head)) {
-            if (FormerHeads.wasRevived(draft, name) || !expired.isEmpty()) {
-                throw mayHaveMissed(name, head, "tag that snapshot, drop the branch, and then drop the tag");
-            }
+        if ((mayBeRename || FormerHeads.wasRevived(draft, name) || !expired.isEmpty()) && !hasDeletedFiles()) {
+            String remedy = mayBeRename
+                    ? "drop the branch in a commit of its own"
+                    : "tag that snapshot, drop the branch, and then drop the tag";
+            throw Refusal.conflict(
+                    "The commit removes branch %s, now at snapshot %d, and may have missed a change to it. If that is meant, %s"
+                            .formatted(name, head, remedy));
+        }
+        if (isDiscarded(head)) {
             keep(head);
         }
     }
 
-    private static Refusal mayHaveMissed(String branch, long head, String remedy) {
-        return Refusal.conflict(
-                "The commit removes branch %s, now at snapshot %d, and may have missed a change to it. If that is meant, %s"
-                        .formatted(branch, head, remedy));
+    /** An expiry deletes the lists of all its snapshots, so it is enough to look for one. */
+    private boolean hasDeletedFiles() {
+        Lineage table = draft.lineage();
+        return expiry.hasStruck(table)
+                || expired.stream()
+                        .map(table::snapshot)
+                        .filter(Objects::nonNull)
+                        .limit(1)
+                        .anyMatch(expiry::hasTaken);
     }
 
     private boolean isDiscarded(long head) {
@@ -122,6 +139,6 @@ public final class DroppedBranches {
                         .maxRefAgeMs(age + TAG_LIFETIME.toMillis())
                         .build());
         // An older library's expiry that removed that tag could take it for main.
-        HeadTag.set(draft);
+        HeadTag.setAtEnd(draft);
     }
 }

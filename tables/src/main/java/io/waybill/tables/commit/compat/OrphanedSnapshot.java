@@ -160,8 +160,7 @@ public final class OrphanedSnapshot {
         }
         if (doubled != null) {
             // Its sender must not delete the file, so the status is one at which no writer does.
-            throw Refusal.alreadyCommitted(
-                    "Snapshot %d would have %s twice".formatted(snapshot.id(), doubled.path()), null);
+            throw Refusal.cannotTell("Snapshot %d would have %s twice".formatted(snapshot.id(), doubled.path()));
         }
         List<String> added = delta.added().stream().map(FileEntry::identity).toList();
         Set<String> live = Set.copyOf(added);

@@ -23,12 +23,13 @@ public final class StalePlans {
     }
 
     /** @param draft before any update is applied */
-    public static void refuse(Draft draft, List<MetadataUpdate> updates, Requirements requirements) {
+    public static void refuse(
+            Draft draft, List<MetadataUpdate> updates, Requirements requirements, EagerExpiry expiry) {
         if (!draft.isNew()) {
             StalePlans plans = new StalePlans(draft, updates, requirements);
             plans.requireFreshColumnIds();
             plans.requireNothingChosenRemoved();
-            DroppedBranches.guard(draft, updates, requirements);
+            DroppedBranches.guard(draft, updates, requirements, expiry);
         }
     }
 
