@@ -41,7 +41,9 @@ Only the third was built. It removed 994 lines of product code and added 731, of
 | A rerun that asks for more than its run gets "cannot tell" | The run is known to have landed, and released programs catch the other exception for it | `AlreadyCommittedException`, as before |
 | Nothing that release 0.1.0 recorded is picked | An upgrade with a run waiting for its audit failed to publish it, on real nodes | That release landed each number once, so its last run may be picked |
 | A pick of a run's last snapshot is the run | The simulation lost the first snapshot's rows in 2 of 600 seeds. The old rules did too | "Cannot tell" if a known part is missing |
-| That check applies to every rerun | A run of two snapshots that was redone in one was refused. This reached main for three minutes | Only if the landing may be a pick |
+| A part is known only by its record | After a register the first snapshot had expired, and the simulation lost its rows in 2 of 140 seeds | A part below its horizon counts as known |
+| A register hands over a Flink sink's last checkpoint | The simulation landed checkpoint 2, then 1, and after a register 2 again | Its highest, at the cost of one small row for each Flink commit |
+| The check for a missing part applies to every rerun | A run of two snapshots that was redone in one was refused. This reached main for three minutes | Only if the landing may be a pick |
 
 ## Upgrades
 

@@ -113,6 +113,21 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
+    void aFlinkCommitThatExpiredBeforeARegisterIsRefusedThoughALowerCheckpointFollowedIt() {
+        DataFile first = file(table);
+        land(Prepared.append(table, checkpoint(2), List.of(first)));
+        land(Prepared.append(table, checkpoint(1), List.of(file(table))));
+        table.newRewrite().deleteFile(first).addFile(file(table)).commit();
+        expireAllButHead();
+        registerAgain();
+        table.refresh();
+        Prepared again = Prepared.append(table, checkpoint(2), List.of(first));
+        catalog.advance(Duration.ofHours(30));
+
+        assertCannotTell(commit(again));
+    }
+
+    @Test
     void anAppendWithoutAKeyIsRefusedThoughItsFileHasBeenDeleted() {
         DataFile file = file(table);
         call(Operation.APPEND, appendOf(file), null, null);

@@ -120,11 +120,16 @@ class HalfRunsTest extends OnOneTable {
         assertThat(Lake.live(table, "main")).hasSize(4);
     }
 
-    @Test
-    void aRunOfWhichOnlyTheLastSnapshotWasCherryPickedIsNotDone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunOfWhichOnlyTheLastSnapshotWasCherryPickedIsNotDone(boolean firstExpiredBeforeARegister) {
         Snapshot last = land(Prepared.of(table, draft -> IntStream.range(0, 2).forEach(_ -> append(draft, 1, "audit"))))
                 .snapshot();
         table.manageSnapshots().cherrypick(last.snapshotId()).commit();
+        if (firstExpiredBeforeARegister) {
+            expire(List.of(last.parentId()));
+            registerAgain();
+        }
 
         assertCannotTell(run(1));
     }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a registered table how far its writers, Spark queries and Flink sinks had come, since a metadata file has no
@@ -28,6 +29,14 @@ public final class RunHandover {
     private static final String FLINK = "flink ";
 
     private RunHandover() {}
+
+    /** Keeps a Flink sink's highest checkpoint, which its records do not show, and which need not be its last. */
+    public static void noteCheckpoint(Lineage table, Run sink, long number) {
+        if (number > numberIn(table.rows().get(checkpointKey(table, sink)))) {
+            table.rows()
+                    .put(checkpointKey(table, sink), new Packer().number(number).pack());
+        }
+    }
 
     /** The edits that keep the numbers of a table which is being erased. */
     public static List<Edit> keep(Rows rows, long tableId, String uuid) {
@@ -78,13 +87,13 @@ public final class RunHandover {
         Map<Run, Long> numbers = new LinkedHashMap<>();
         forEachName(rows, prefix(uuid), name -> {
             Run series = Run.readSeries(name);
-            byte[] row = rows.get(series.writeSeries(prefix(uuid)).pack());
-            numbers.put(series, row == null ? Runs.NONE : new Unpacker(row).number());
+            numbers.put(
+                    series, numberIn(rows.get(series.writeSeries(prefix(uuid)).pack())));
         });
         for (Lineage table : tables) {
             Runs runs = new Runs(table);
             for (Run series : seriesOf(table)) {
-                numbers.merge(series, Math.max(runs.horizonOf(series), lastCheckpoint(table, series)), Math::max);
+                numbers.merge(series, Math.max(runs.horizonOf(series), highestCheckpoint(table, series)), Math::max);
             }
             forEachName(table.rows(), RowKind.RUN.of(table.tableId()), name -> {
                 Run run = Run.read(name);
@@ -97,11 +106,22 @@ public final class RunHandover {
         return numbers;
     }
 
-    /** A Flink sink's position ends with the number of its checkpoint. */
-    private static long lastCheckpoint(Lineage table, Run series) {
+    /** Earlier releases kept only a Flink sink's last position, which ends with the number of its checkpoint. */
+    private static long highestCheckpoint(Lineage table, Run series) {
         SinkCheckpoint last = series.rises() ? null : SinkCheckpoint.last(table, FLINK + series.name());
         Long number = last == null ? null : Longs.tryParse(last.position().replaceFirst(".* ", ""));
-        return number == null ? Runs.NONE : number;
+        return Math.max(
+                number == null ? Runs.NONE : number, numberIn(table.rows().get(checkpointKey(table, series))));
+    }
+
+    private static byte[] checkpointKey(Lineage table, Run sink) {
+        return sink.writeSeries(RowKind.RUN_HORIZON.of(table.tableId()))
+                .tag('c')
+                .pack();
+    }
+
+    private static long numberIn(byte @Nullable [] row) {
+        return row == null ? Runs.NONE : new Unpacker(row).number();
     }
 
     private static Set<Run> seriesOf(Lineage table) {

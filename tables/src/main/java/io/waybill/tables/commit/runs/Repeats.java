@@ -16,6 +16,7 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.Run;
+import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
@@ -354,7 +355,13 @@ public final class Repeats {
     public static void record(
             Lineage table, long snapshotId, Map<String, String> summary, Origin origin, long atMillis) {
         WriterSteps.addedTo(origin, summary, table).record(table, snapshotId);
-        origin.runs().forEach(run -> new Runs(table).record(run, snapshotId));
+        Long checkpoint = RunRule.checkpointIn(summary);
+        for (Run run : origin.runs()) {
+            new Runs(table).record(run, snapshotId);
+            if (run.kind() == Run.Kind.FLINK && checkpoint != null) {
+                RunHandover.noteCheckpoint(table, run, checkpoint);
+            }
+        }
         if (origin.branch() != null) {
             SinkCheckpoints.record(table, snapshotId, summary, origin.branch(), atMillis);
         }

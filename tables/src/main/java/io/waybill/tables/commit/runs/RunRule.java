@@ -51,7 +51,8 @@ final class RunRule {
     /** Refuses a run whose last snapshot may have come to the branch by a cherry-pick, and without its first. */
     void requireWhole(Run run) {
         if (run.kind() == Run.Kind.WRITER
-                && namesOf(run.part()).stream().anyMatch(runs::hasRecordOf)
+                && namesOf(run.part()).stream()
+                        .anyMatch(part -> runs.hasRecordOf(part) || part.number() <= runs.horizonOf(part))
                 && receiptOf(run.part()) == null) {
             throw Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
         }
@@ -66,9 +67,8 @@ final class RunRule {
         if (namesOf(run).stream().anyMatch(name -> runs.isOvertaken(name, headId))) {
             throw Refusal.cannotTell(run.describe() + " has no record, and the branch has a later one" + REMEDY);
         }
-        Long checkpoint =
-                run.kind() == Run.Kind.FLINK ? Longs.tryParse(summary.getOrDefault(FLINK_CHECKPOINT, "")) : null;
-        if (checkpoint != null && checkpoint >= 0 && checkpoint <= runs.horizonOf(run)) {
+        Long checkpoint = run.kind() == Run.Kind.FLINK ? checkpointIn(summary) : null;
+        if (checkpoint != null && checkpoint <= runs.horizonOf(run)) {
             throw Refusal.cannotTell(run.describe() + " may have landed before the table was registered. Nothing was"
                     + " changed. A job that counts its checkpoints from the start again needs a new job id");
         }
@@ -102,6 +102,12 @@ final class RunRule {
                         run.describe() + " has no known owner, who may have made it again on this branch" + REMEDY);
             }
         }
+    }
+
+    /** The number of a Flink commit's checkpoint, or null if it has no valid one. */
+    static @Nullable Long checkpointIn(Map<String, String> summary) {
+        Long number = Longs.tryParse(summary.getOrDefault(FLINK_CHECKPOINT, ""));
+        return number == null || number < 0 ? null : number;
     }
 
     private void requireLacking(Run run) {
