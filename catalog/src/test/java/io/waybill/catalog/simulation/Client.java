@@ -7,7 +7,6 @@ import static io.waybill.catalog.simulation.World.Theme.REGISTERS;
 import static io.waybill.catalog.simulation.World.Theme.RUNS;
 
 import io.waybill.catalog.Operation;
-import io.waybill.catalog.simulation.Intent.Assertion;
 import io.waybill.catalog.simulation.StockEngine.Part;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -45,11 +44,12 @@ final class Client {
                 loaded(tables::moveBranch),
                 loaded(tables::expire),
                 loaded(tables::expire),
-                writing(planner::pick),
+                writing(planner::pickAny),
                 writing(planner::append),
                 writing(planner::compact),
                 loaded(base -> jobs.make(jobs.plan(base), base, planner.pickBranch(base))),
-                tables::unregisterAndRegister);
+                tables::unregisterAndRegister,
+                writing(planner::append).andThen(loaded(tables::expire)).andThen(tables::unregisterAndRegister));
         offer(10, writing(planner::append));
         offer(4, writing(planner::compact));
         offer(3, writing(scheduler.chance(0.5) ? planner::overwrite : planner::deleteFile));
@@ -60,20 +60,22 @@ final class Client {
                 loaded(first ->
                         loaded(second -> appender.appendToBoth(first, second)).accept(otherThan(first.name()))));
         offer(2, loaded(jobs::appendOneFileTwice));
+        offer(2, loaded(jobs::appendALiveFile));
         offer(1, loaded(tables::addColumn));
         offer(3, name -> session.load(name, Operation.LOAD_TABLE));
         offer(8, _ -> retryLate());
         offer(3 * world.weight(DELETES), writing(planner::upsert));
         offer(2 * world.weight(DELETES), writing(planner::deleteRow));
-        offer(2 * world.weight(DELETES), writing(planner::compact));
+        offer(2 * world.weight(DELETES), loaded(Operation.LOAD_TABLE, this::compactSlowly));
         offer(4 * world.weight(RUNS), loaded(base -> jobs.runTwice(base, () -> disturb(base.name()))));
         offer(4 * world.weight(RUNS), loaded(jobs::rerun));
-        offer(2 * world.weight(RUNS), writing(planner::pick));
+        offer(2 * world.weight(RUNS), writing(planner::pickAny));
         offer(2 * world.weight(REFS), loaded(tables::moveBranch));
         offer(2 * world.weight(REFS), loaded(tables::flipSpare));
         offer(world.weight(REFS), loaded(tables::removeBranch));
         offer(world.weight(REFS), loaded(tables::expire));
         offer(world.weight(REFS), writing((base, _) -> planner.append(base, null)));
+        offer(world.weight(REFS), writing((base, branch) -> planner.restart(planner.append(base, branch), base)));
         offer(world.weight(NAMES), this::renameOrDrop);
         offer(
                 world.weight(NAMES),
@@ -127,15 +129,8 @@ final class Client {
         }
     }
 
-    /** An append finds its table dropped. A delayed copy of it arrives once the table is back, and the file still there. */
-    void repeatARefusedAppend() {
-        String name = World.NAMES.getFirst();
-        Version base = session.load(name, Operation.LOAD_CHANGES);
-        Attempt append = appender.attempt(new Attempt.Goal(), base, planner.append(base, "main"), Assertion.NOTHING);
-        tables.drop(name, false);
-        session.resolve(append);
-        tables.undrop(name);
-        session.resolve(append);
+    Script script() {
+        return new Script(world, session, stock, appender, jobs, tables);
     }
 
     /** Each client leaves out some actions, so that seeds differ in kind and not only in timing. */
@@ -149,6 +144,18 @@ final class Client {
         for (int left = scheduler.random.nextInt(5); left > 0; left--) {
             scheduler.pick(disturbances).accept(name);
         }
+    }
+
+    /** Deletes land on its branch while it rewrites the files. */
+    private void compactSlowly(Version base) {
+        String branch = planner.pickBranch(base);
+        Plan compaction = planner.compact(base, branch);
+        for (int left = 1 + scheduler.random.nextInt(3); left > 0; left--) {
+            BiFunction<Version, String, Plan> delete = scheduler.chance(0.8) ? planner::upsert : planner::deleteRow;
+            loaded(Operation.LOAD_TABLE, newer -> stock.write(newer, delete.apply(newer, branch)))
+                    .accept(base.name());
+        }
+        stock.write(base, compaction);
     }
 
     /** A stock commit of one snapshot, to a branch that the table has. */

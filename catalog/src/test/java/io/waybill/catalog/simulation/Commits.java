@@ -45,10 +45,8 @@ final class Commits {
         }
     }
 
-    static ObjectNode expiring(Version base, Set<Long> snapshotIds) {
-        ObjectNode body = commitTo(base);
+    static void expire(ObjectNode body, Set<Long> snapshotIds) {
         snapshotIds.forEach(update(body, "remove-snapshots").putArray("snapshot-ids")::add);
-        return body;
     }
 
     static ObjectNode addingColumn(Version base) {
@@ -68,8 +66,8 @@ final class Commits {
                 .put("branch", plan.branch)
                 .put("schema-id", base.metadata().currentSchemaId());
         require(body, "assert-table-uuid").put("uuid", base.uuid());
-        body.putArray("data-files")
-                .add(Json.parse(ContentFileParser.toJson(plan.added.getFirst(), PartitionSpec.unpartitioned())));
+        plan.added.forEach(file -> body.withArray("data-files")
+                .add(Json.parse(ContentFileParser.toJson(file, PartitionSpec.unpartitioned()))));
         ObjectNode summary = body.putObject("summary").put(Attempt.NUMBER, "" + attempt);
         Run run = plan.step == null ? null : plan.step.run();
         if (run != null && run.kind == Run.Kind.WRITER) {

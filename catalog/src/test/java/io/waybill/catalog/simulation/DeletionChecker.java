@@ -14,10 +14,12 @@ import java.util.function.Supplier;
  * Reachability reached} by a table that has a name, can be undropped, is in a held backup, or has left the catalog.
  */
 final class DeletionChecker {
+    private record Departure(Version table, int logStart) {}
+
     private final World world;
     private final Truth truth;
     private final Supplier<List<Version>> backedUp;
-    private final List<Version> departed = new ArrayList<>();
+    private final List<Departure> departed = new ArrayList<>();
     private final IdentityHashMap<Version, Set<String>> reached = new IdentityHashMap<>();
 
     DeletionChecker(World world, Truth truth, Supplier<List<Version>> backedUp) {
@@ -29,11 +31,12 @@ final class DeletionChecker {
 
     /** An unregistered table lives on elsewhere, even if a restore makes the catalog forget that. */
     void left(Version table) {
-        departed.add(table);
+        departed.add(new Departure(table, world.log.start()));
     }
 
+    /** A restored cluster cannot know all that left with a table, so only the cluster that it left can take it back. */
     void cameBack(Version table) {
-        departed.removeIf(it -> it.uuid().equals(table.uuid()));
+        departed.removeIf(it -> it.table.uuid().equals(table.uuid()) && it.logStart == world.log.start());
     }
 
     private void check(String location) {
@@ -49,7 +52,7 @@ final class DeletionChecker {
         requireUnreached(location, truth.now().tables().values(), "has a name");
         requireUnreached(location, undroppable, "can be undropped");
         requireUnreached(location, backedUp.get(), "is in a held backup");
-        requireUnreached(location, departed, "was unregistered");
+        requireUnreached(location, departed.stream().map(Departure::table).toList(), "was unregistered");
     }
 
     private void requireUnreached(String location, Collection<Version> tables, String why) {

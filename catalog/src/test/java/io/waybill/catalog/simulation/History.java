@@ -49,7 +49,7 @@ final class History {
         List<Node> found = ancestry(head)
                 .filter(node -> node.plan.step != null && node.plan.step.run().equals(run))
                 .toList();
-        return found.size() < run.files.size()
+        return found.size() < run.steps.size()
                 ? List.of()
                 : found.stream()
                         .flatMap(node -> Stream.iterate(node, Objects::nonNull, it -> nodes.get(it.source)))

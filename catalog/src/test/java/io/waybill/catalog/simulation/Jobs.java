@@ -35,14 +35,37 @@ final class Jobs {
         }
     }
 
-    /** A new run, with the highest number so far. A writer's may have two snapshots. */
+    /**
+     * A job that has lost track adds a file of any age that the table has, perhaps on another branch, and now and then
+     * with one that is missing.
+     */
+    void appendALiveFile(Version base) {
+        String branch = world.planner.pickBranch(base);
+        Plan plan = world.planner.appendAgain(base, branch);
+        if (scheduler.chance(0.3)) {
+            DataFile missing = world.contents.write(base, List.of(world.contents.newRow()));
+            world.lake.lose(missing.location());
+            plan.added = List.of(plan.added.getFirst(), missing);
+        }
+        send(new Attempt.Goal(), base, List.of(plan));
+    }
+
+    /** A new run, with the highest number so far. A writer's may have two snapshots, and Flink's may be an upsert. */
     Run plan(Version base) {
-        Run.Kind drawn = scheduler.pick(List.of(Run.Kind.WRITER, Run.Kind.WRITER, Run.Kind.SPARK, Run.Kind.FLINK));
-        Run.Kind kind = drawn == Run.Kind.FLINK && OpenBug.FLINK_AFTER_A_REGISTER.isAvoided() ? Run.Kind.SPARK : drawn;
-        List<DataFile> files = Stream.generate(() -> world.contents.write(base, List.of(world.contents.newRow())))
-                .limit(kind == Run.Kind.WRITER && scheduler.chance(0.3) ? 2 : 1)
-                .toList();
-        world.runs.add(new Run(kind, scheduler.pick(List.of("x", "y")), world.runs.size(), base.uuid(), files));
+        Run.Kind kind = scheduler.pick(List.of(Run.Kind.WRITER, Run.Kind.WRITER, Run.Kind.SPARK, Run.Kind.FLINK));
+
+        List<Plan> steps = kind == Run.Kind.FLINK && scheduler.chance(0.3)
+                ? List.of(world.planner.upsert(base, "main"))
+                : Stream.generate(() -> world.planner.appendOf(
+                                "main", world.contents.write(base, List.of(world.contents.newRow()))))
+                        .limit(kind == Run.Kind.WRITER && scheduler.chance(0.3) ? 2 : 1)
+                        .toList();
+        boolean alone = kind == Run.Kind.FLINK && OpenBug.CHECKPOINTS_OUT_OF_ORDER.isAvoided();
+        return plan(base, kind, alone ? "job" + world.runs.size() : scheduler.pick(List.of("x", "y")), steps);
+    }
+
+    Run plan(Version base, Run.Kind kind, String name, List<Plan> steps) {
+        world.runs.add(new Run(kind, name, world.runs.size(), base.uuid(), steps));
         return world.runs.getLast();
     }
 
@@ -70,34 +93,36 @@ final class Jobs {
 
     /** @param branch null to stage the run */
     void make(Run run, Version base, String branch) {
-        send(
-                run.goal,
-                base,
-                IntStream.range(0, run.files.size())
-                        .mapToObj(index -> plan(new Run.Step(run, index), base, branch))
-                        .toList());
+        List<Plan> plans = IntStream.range(0, run.steps.size())
+                .mapToObj(index -> plan(new Run.Step(run, index), base, branch))
+                .toList();
+        if (run.kind == Run.Kind.WRITER && branch != null && world.weather.isFaulty() && scheduler.chance(0.1)) {
+            world.planner.restart(plans.getFirst(), base);
+        }
+        send(run.goal, base, plans);
     }
 
     private Plan plan(Run.Step step, Version base, String branch) {
-        DataFile first = step.run().files.get(step.index());
+        Plan first = step.run().steps.get(step.index());
         Plan plan = step.run().kind == Run.Kind.FLINK
-                ? world.planner.appendShared(branch, first)
-                : world.planner.appendOf(branch, world.contents.write(base, world.contents.rowsIn(first.location())));
+                ? world.planner.repeat(first, branch)
+                : world.planner.appendOf(branch, world.contents.write(base, first.inserts));
         plan.step = step;
         plan.summary.putAll(step.run().summary());
         return plan;
     }
 
     private void send(Attempt.Goal goal, Version base, List<Plan> plans) {
-        if (plans.size() > 1 || plans.getFirst().branch == null || scheduler.chance(0.5)) {
+        Plan first = plans.getFirst();
+        if (plans.size() > 1 || first.branch == null || !first.isAppend() || first.restarts || scheduler.chance(0.5)) {
             stock.write(goal, List.of(new StockEngine.Part(base, plans)));
             return;
         }
-        Attempt attempt = appender.attempt(goal, base, plans.getFirst(), Assertion.NOTHING);
+        Attempt attempt = appender.attempt(goal, base, first, Assertion.NOTHING);
         if (world.weather.isFaulty() && scheduler.chance(0.25)) {
             session.abandon(attempt);
         } else if (Attempt.causesCleanUp(session.resolve(attempt).status())) {
-            world.cleanUp(plans.getFirst());
+            world.cleanUp(first);
         }
     }
 }

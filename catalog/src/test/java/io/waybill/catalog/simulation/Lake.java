@@ -3,8 +3,10 @@ package io.waybill.catalog.simulation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -13,13 +15,15 @@ import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StockFiles;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 
 /**
  * The blob store's content, as Iceberg's own library reads it. It keeps deleted files too, so that the checks can say
  * what a table needed after part of that has gone.
  */
 final class Lake {
-    private final Map<String, byte[]> written = new HashMap<>();
+    private final NavigableMap<String, byte[]> written = new TreeMap<>();
+    private final Map<String, Long> writtenAtMillis = new HashMap<>();
     private final Map<String, Long> deletedAtMillis = new HashMap<>();
     private final Map<String, List<ManifestFile>> lists = new HashMap<>();
     private final Map<String, List<ContentFile<?>>> manifests = new HashMap<>();
@@ -29,8 +33,8 @@ final class Lake {
     private int serial;
 
     /** Access with no delay and no failure, in which deleted files can still be read. */
-    private final FileIO archive =
-            new SimulatedStorage(new SimulatedStorage.Store(written::get, this::put, this::delete), () -> {});
+    private final FileIO archive = new SimulatedStorage(
+            new SimulatedStorage.Store(written::get, this::put, this::delete, this::list), () -> {});
 
     final StockFiles files = new StockFiles(archive);
     private final Reachability reachability = new Reachability(archive);
@@ -42,7 +46,10 @@ final class Lake {
     FileIO access(Runnable journey) {
         return new SimulatedStorage(
                 new SimulatedStorage.Store(
-                        location -> exists(location) ? written.get(location) : null, this::put, this::delete),
+                        location -> exists(location) ? written.get(location) : null,
+                        this::put,
+                        this::delete,
+                        this::list),
                 journey);
     }
 
@@ -52,6 +59,12 @@ final class Lake {
 
     void put(String location, byte[] bytes) {
         written.put(location, bytes);
+        writtenAtMillis.put(location, clock.getAsLong());
+        deletedAtMillis.remove(location);
+    }
+
+    /** Brings a deleted file back, as from the object store's own versions. */
+    void undelete(String location) {
         deletedAtMillis.remove(location);
     }
 
@@ -76,6 +89,14 @@ final class Lake {
     /** A name for a file that a client writes in one of a table's folders. */
     String newLocation(Version table, String folder, String suffix) {
         return "%s/%s/client-%d%s".formatted(table.metadata().location(), folder, ++serial, suffix);
+    }
+
+    private List<FileInfo> list(String prefix) {
+        return written.tailMap(prefix).keySet().stream()
+                .takeWhile(location -> location.startsWith(prefix))
+                .filter(this::exists)
+                .map(location -> new FileInfo(location, written.get(location).length, writtenAtMillis.get(location)))
+                .toList();
     }
 
     byte[] read(String location) {

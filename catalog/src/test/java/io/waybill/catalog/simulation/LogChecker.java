@@ -56,7 +56,11 @@ final class LogChecker implements Truth.Listener {
         }
         Map<String, Essence> actual = Maps.transformValues(after.tables(), Version::essence);
         (attempt == null ? SAVED : LINEAR_HISTORY)
-                .check(expected.equals(actual), "%s made %s instead of %s", attempt, actual, expected);
+                .check(
+                        expected.equals(actual),
+                        "%s made other tables than it asked for: %s",
+                        attempt,
+                        Maps.difference(actual, expected));
         for (Version table : after.tables().values()) {
             checkExpiry(earlier(table, before, attempt), table, attempt);
         }
@@ -133,7 +137,8 @@ final class LogChecker implements Truth.Listener {
         AT_MOST_ONCE.check(earlier.isEmpty(), "%s landed, and so had its goal", attempt);
         SAME_OUTCOME.check(young || attempt.key() == null, "%s landed after its key expired", attempt);
         SAME_OUTCOME.check(!(hasKey && attempt.mayBeLost), "%s landed, with a key from before a restore", attempt);
-        boolean refused = attempt.answer != null && Attempt.causesCleanUp(attempt.answer.status());
+        // After that a refusal is forgotten too, and only the files that its client has deleted keep it from landing.
+        boolean refused = hasKey && attempt.answer != null && Attempt.causesCleanUp(attempt.answer.status());
         REFUSAL_IS_FINAL.check(!refused, "%s landed after %s", attempt, attempt.answer);
         SAME_OUTCOME.check(!hasKey || attempt.answer == null, "%s landed after %s", attempt, attempt.answer);
         List<Long> ids = added.getOrDefault(name, List.of()).stream()
@@ -242,7 +247,7 @@ final class LogChecker implements Truth.Listener {
             return;
         }
         Set<Long> asked =
-                attempt != null && attempt.intents.getFirst() instanceof Intent.Expire it ? it.snapshotIds() : Set.of();
+                attempt != null && attempt.intents.getLast() instanceof Intent.Expire it ? it.snapshotIds() : Set.of();
         boolean lostOne = old.metadata().snapshots().stream()
                 .map(Snapshot::snapshotId)
                 .anyMatch(id -> table.metadata().snapshot(id) == null && !asked.contains(id));
@@ -268,9 +273,19 @@ final class LogChecker implements Truth.Listener {
 
     /** A write that sends no retention moves only a branch's snapshot. Only a strict standard commit may replace a tag. */
     private SnapshotRef refAfter(Attempt attempt, Intent.Write write, Version table, Snapshot snapshot) {
-        SnapshotRef ref = table.metadata().ref(write.plan().branch);
+        Plan plan = write.plan();
+        SnapshotRef ref = table.metadata().ref(plan.branch);
+        if (plan.restarts) {
+            ref = plan.start == null
+                    ? null
+                    : refAfter(
+                            table,
+                            plan.branch,
+                            SnapshotRef.branchBuilder(plan.start.snapshotId()).build());
+        }
         boolean isStandard =
                 Set.of(Operation.COMMIT_TABLE, Operation.COMMIT_TRANSACTION).contains(attempt.request.operation());
+
         if (ref == null || (ref.isTag() && isStandard && write.assertion() == Assertion.AT_BASE)) {
             return SnapshotRef.branchBuilder(snapshot.snapshotId()).build();
         }

@@ -59,12 +59,23 @@ final class Operator {
     /** Called when no client is at work. */
     void betweenBursts() {
         hasJustSaved = false;
-        if (!OpenBug.LOST_FILES.isAvoided() && scheduler.chance(0.2)) {
+        if (scheduler.chance(0.2)) {
             deleteUnusedFiles();
         }
         if (!backups.isEmpty() && isHeld(backups.getLast()) && scheduler.chance(0.5)) {
             restore(backups.getLast().image);
         }
+    }
+
+    /** After this, every table must work again. */
+    void bringFilesBack() {
+        truth.now().tables().values().stream().filter(truth::isDamaged).forEach(table -> {
+            world.coverage.add("files brought back");
+            table.metadata()
+                    .refs()
+                    .keySet()
+                    .forEach(ref -> world.lake.reachedBy(table, table.head(ref)).forEach(world.lake::undelete));
+        });
     }
 
     void takeOver() {

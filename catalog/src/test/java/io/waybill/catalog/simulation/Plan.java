@@ -32,6 +32,11 @@ final class Plan {
     List<Row> inserts = List.of();
     Predicate<Row> deletes = _ -> false;
 
+    /** Whether its request first moves the branch to {@link #start}, or empties it as {@code REPLACE TABLE} does if that is null. */
+    boolean restarts;
+
+    Snapshot start;
+
     /** The part of a run that it makes or cherry-picks, or null. */
     Run.Step step;
 
@@ -42,6 +47,14 @@ final class Plan {
         this.snapshotId = snapshotId;
         this.operation = operation;
         this.branch = branch;
+    }
+
+    Snapshot parentOn(Version table) {
+        return restarts ? start : table.head(branch);
+    }
+
+    boolean continuesARun() {
+        return step != null && step.index() > 0;
     }
 
     boolean isAppend() {

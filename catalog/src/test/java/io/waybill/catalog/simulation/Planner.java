@@ -28,6 +28,9 @@ final class Planner {
     private final Contents contents;
     private final Set<Row> adopted = new HashSet<>();
 
+    /** Files whose rows were in no file before them, and are no run's. */
+    private final Set<String> originals = new HashSet<>();
+
     Planner(World world) {
         this.world = world;
         this.scheduler = world.scheduler;
@@ -42,6 +45,7 @@ final class Planner {
     /** One new row, whose upload now and then fails without its writer noticing. */
     Plan append(Version base, String branch) {
         Plan plan = appendOf(branch, contents.write(base, List.of(contents.newRow())));
+        originals.addAll(plan.addedPaths());
         if (world.losesAnUpload()) {
             plan.addedPaths().forEach(lake::lose);
         }
@@ -62,6 +66,45 @@ final class Planner {
         return plan;
     }
 
+    /** The same change with the very same files. */
+    Plan repeat(Plan original, String branch) {
+        Plan plan = plan(original.operation, branch);
+        plan.added = original.added;
+        plan.inserts = original.inserts;
+        plan.deletes = original.deletes;
+        plan.ownsFiles = false;
+        return plan;
+    }
+
+    /**
+     * A file that the branch has. A job that finds it gone when it tries again gives up, as its rows may have moved. It takes no
+     * rewritten file, since after a rollback no catalog could know that the branch has those rows.
+     */
+    Plan appendAgain(Version base, String branch) {
+        List<String> files = lake.livePaths(base.head(branch)).stream()
+                .filter(originals::contains)
+                .toList();
+        if (files.isEmpty()) {
+            return append(base, branch);
+        }
+        String file = scheduler.pick(files);
+        Plan plan = appendShared(branch, contents.describe(file));
+        plan.isValidOn = table -> lake.livePaths(table.head(branch)).contains(file);
+        return plan;
+    }
+
+    /** Has a plan's request first roll its branch back, or replace the table. */
+    Plan restart(Plan plan, Version base) {
+        if (base.hasBranch(plan.branch)) {
+            boolean replaces = plan.branch.equals("main") && scheduler.chance(0.3);
+            plan.restarts = true;
+            plan.start = replaces ? null : scheduler.pick(base.metadata().snapshots());
+            plan.isValidOn = table -> table.hasBranch(plan.branch)
+                    && (replaces || table.metadata().snapshot(plan.start.snapshotId()) != null);
+        }
+        return plan;
+    }
+
     /** Takes in a file of another table, as Spark's {@code add_files} does. No row is taken in twice. */
     Plan adopt(Version base, String branch, Version owner) {
         List<ContentFile<?>> files = someDataFiles(owner, "main", 1);
@@ -78,7 +121,7 @@ final class Planner {
 
     /** Like Spark's, it mostly dates its output at its base, so that equality deletes which land meanwhile apply to it. */
     Plan compact(Version base, String branch) {
-        return rewrite(base, branch, REPLACE, 3, scheduler.chance(0.7));
+        return rewrite(base, branch, REPLACE, scheduler.pick(List.of(3, 100)), scheduler.chance(0.7));
     }
 
     /** A copy-on-write update that leaves the rows as they are. */
@@ -116,17 +159,21 @@ final class Planner {
         return plan;
     }
 
-    /** An equality delete and its replacement, as Flink writes them. It reads nothing, so it is valid on any base. */
+    /** An equality delete, alone or with a new row, as Flink writes it. It reads nothing, so it is valid on any base. */
     Plan upsert(Version base, String branch) {
         List<Row> rows = contents.scan(base.head(branch));
         if (rows.isEmpty()) {
             return append(base, branch);
         }
         int key = scheduler.pick(rows).key();
-        Plan plan = plan(OVERWRITE, branch);
-        plan.inserts = List.of(new Row(key, contents.newRow().serial()));
+        boolean replaces = scheduler.chance(0.5);
+        Plan plan = plan(replaces ? OVERWRITE : DELETE, branch);
         plan.deletes = row -> row.key() == key;
-        plan.added = List.of(contents.write(base, plan.inserts), contents.writeEqualityDelete(base, key));
+        plan.added = List.of(contents.writeEqualityDelete(base, key));
+        if (replaces) {
+            plan.inserts = List.of(new Row(key, contents.newRow().serial()));
+            plan.added = List.of(contents.write(base, plan.inserts), plan.added.getFirst());
+        }
         return plan;
     }
 
@@ -134,27 +181,28 @@ final class Planner {
      * Cherry-picks an append, mostly a run's. The catalog must stop a run that the branch has, and a file that it has.
      * Only the job can stop other rows that the branch has in another file.
      */
-    Plan pick(Version base, String branch) {
+    Plan pickAny(Version base, String branch) {
         List<Snapshot> appends = base.metadata().snapshots().stream()
                 .filter(snapshot -> world.history.planOf(snapshot).isAppend())
-                .filter(snapshot -> !OpenBug.PICK_OF_PART_OF_A_RUN.isAvoided()
-                        || world.history.planOf(snapshot).step == null
-                        || world.history.planOf(snapshot).step.run().files.size() == 1)
+                .filter(snapshot -> !OpenBug.PICK_OF_A_REGISTERED_PART.isAvoided()
+                        || !world.history.planOf(snapshot).continuesARun())
                 .toList();
         if (appends.isEmpty()) {
             return append(base, branch);
         }
         List<Snapshot> elsewhere = mostly(appends, it -> !world.history.descends(base.head(branch), it.snapshotId()));
-        Snapshot source = scheduler.pick(mostly(elsewhere, it -> world.history.planOf(it).step != null));
+        return pick(scheduler.pick(mostly(elsewhere, it -> world.history.planOf(it).step != null)), branch);
+    }
+
+    Plan pick(Snapshot source, String branch) {
         Plan original = world.history.planOf(source);
-        Plan plan = appendShared(branch, original.added.getFirst());
+        Plan plan = repeat(original, branch);
         plan.source = source;
         plan.step = original.step;
         plan.summary.put(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP, "" + source.snapshotId());
         plan.isValidOn = table -> plan.step != null
-                ? !(OpenBug.PICK_OF_A_FORGOTTEN_SOURCE.isAvoided() && world.history.has(table.head(branch), plan.step))
-                : lake.livePaths(table.head(branch)).containsAll(plan.addedPaths())
-                        || Collections.disjoint(contents.scan(table.head(branch)), plan.inserts);
+                || lake.livePaths(table.head(branch)).containsAll(plan.addedPaths())
+                || Collections.disjoint(contents.scan(table.head(branch)), plan.inserts);
         return plan;
     }
 
@@ -163,7 +211,7 @@ final class Planner {
         return some.isEmpty() || scheduler.chance(0.25) ? all : some;
     }
 
-    private Plan rewrite(Version base, String branch, String operation, int most, boolean datedAtBase) {
+    Plan rewrite(Version base, String branch, String operation, int most, boolean datedAtBase) {
         List<String> removed = someDataFiles(base, branch, most).stream()
                 .map(ContentFile::location)
                 .toList();

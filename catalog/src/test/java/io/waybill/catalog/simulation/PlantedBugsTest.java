@@ -5,19 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Shows that the simulation's checks can fail. Seeds are tried in order, so each commit always gives the same result. */
+/** Shows that the simulation's checks can fail. */
 class PlantedBugsTest {
     @ParameterizedTest
     @EnumSource
     void aPlantedBugIsCaught(PlantedBug bug) {
-        OptionalLong seed = LongStream.rangeClosed(1, 300)
-                .filter(tried -> breaksItsPromise(bug, tried))
-                .findFirst();
+        OptionalLong seed = bug.breaks.firstSeedThatBreaksIt(tried -> Simulation.run(tried, bug::plantIn));
         System.out.println(bug + " breaks " + bug.breaks + " at seed " + seed);
         assertThat(seed).isPresent();
     }
@@ -25,19 +22,21 @@ class PlantedBugsTest {
     /** In random runs an unrecorded refusal shows in a lookup or a changed answer long before a copy of it lands. */
     @Test
     void aRefusalThatLandsIsCaught() {
-        Simulation.direct(identity(), Client::repeatARefusedAppend);
+        Simulation.direct(identity(), PlantedBugsTest::repeatARefusedAppend);
 
-        assertThatThrownBy(
-                        () -> Simulation.direct(PlantedBug.UNRECORDED_REFUSAL::plantIn, Client::repeatARefusedAppend))
+        assertThatThrownBy(() -> Simulation.direct(
+                        PlantedBug.UNRECORDED_REFUSAL::plantIn, PlantedBugsTest::repeatARefusedAppend))
                 .hasMessageContainingAll(Promise.REFUSAL_IS_FINAL.name(), "APPEND", "landed after", "404");
     }
 
-    private static boolean breaksItsPromise(PlantedBug bug, long seed) {
-        try {
-            Simulation.run(seed, bug::plantIn);
-            return false;
-        } catch (AssertionError e) {
-            return e instanceof Promise.Broken broken && broken.promise == bug.breaks;
-        }
+    /** An append finds its table dropped. A delayed copy of it arrives once the table is back, and the file still there. */
+    private static void repeatARefusedAppend(Script script) {
+        Version base = script.load();
+        Plan plan = script.world().planner.append(base, "main");
+        Attempt append = script.appender().attempt(new Attempt.Goal(), base, plan, Intent.Assertion.NOTHING);
+        script.tables().drop(Script.TABLE, false);
+        script.session().resolve(append);
+        script.tables().undrop(Script.TABLE);
+        script.session().resolve(append);
     }
 }

@@ -1,6 +1,8 @@
 package io.waybill.catalog.simulation;
 
 import com.google.errorprone.annotations.FormatMethod;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
 
 /** What a run is checked against. */
 enum Promise {
@@ -29,6 +31,20 @@ enum Promise {
             super(promise + " is broken: " + detail);
             this.promise = promise;
         }
+    }
+
+    /** Tries seeds in order, so that a commit always gives the same result. The limit is far past what any planted bug needs. */
+    OptionalLong firstSeedThatBreaksIt(LongConsumer run) {
+        for (long seed = 1; seed <= 500; seed++) {
+            try {
+                run.accept(seed);
+            } catch (AssertionError e) {
+                if (e instanceof Broken broken && broken.promise == this) {
+                    return OptionalLong.of(seed);
+                }
+            }
+        }
+        return OptionalLong.empty();
     }
 
     @FormatMethod

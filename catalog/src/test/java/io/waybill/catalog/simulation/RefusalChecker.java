@@ -29,13 +29,18 @@ record RefusalChecker(World world, Truth truth) {
         }
         if (answer.status() == 400) {
             PROGRESS.check(isAtFault(attempt, message), "%s is well formed, and got %s", attempt, message);
+        }
+        if (!attempt.writes().isEmpty() && isAtFault(attempt, message)) {
             world.coverage.add("missing file in " + attempt.request.operation());
         }
-        if (answer.errorType().equals(Problem.ALREADY_COMMITTED.type()) && !OpenBug.FALSE_DONE.isAvoided()) {
+        if (answer.errorType().equals(Problem.ALREADY_COMMITTED.type())) {
             SAVED.check(hasLanded(attempt), "%s has not landed, and got %s", attempt, message);
         }
         if (answer.status() == 422 && attempt.goal.run != null) {
-            PROGRESS.check(!isPlainRerun(attempt), "%s should be done or land again, and got %s", attempt, message);
+
+            boolean isKnown = OpenBug.REDO_BELOW_AN_EXPIRED_PART.isAvoided() && message.contains("may be partly");
+            PROGRESS.check(
+                    isKnown || !isPlainRerun(attempt), "%s should be done or land again, and got %s", attempt, message);
         }
     }
 
@@ -44,7 +49,7 @@ record RefusalChecker(World world, Truth truth) {
      * sink needs its conflict to go and look for its earlier commit.
      */
     private boolean addsALiveFile(Attempt attempt, Intent.Write write, int status) {
-        if (status == 409 && attempt.goal.run != null) {
+        if (status == 409 && (attempt.goal.run != null || write.plan().restarts)) {
             return false;
         }
         return truth.since(attempt.madeAt).stream().allMatch(state -> {
@@ -87,22 +92,33 @@ record RefusalChecker(World world, Truth truth) {
     }
 
     /**
-     * Whether the catalog cannot be in doubt: the run is one snapshot, which first landed in the last day, and only ever
+     * Whether the catalog cannot be in doubt: the run is one snapshot, which first landed in the last day and before any higher number, and only ever
      * in the table that has had the request's name since it was made. That table has no copy, and has had the branch all the while.
      */
     private boolean isPlainRerun(Attempt attempt) {
         List<Attempt.Landing> landings = attempt.goal.landings;
         Intent.Write write = attempt.writes().getFirst();
-        if (landings.isEmpty() || attempt.mayBeLost || attempt.writes().size() > 1 || write.plan().branch == null) {
+        if (landings.isEmpty()
+                || attempt.mayBeLost
+                || attempt.writes().size() > 1
+                || write.plan().branch == null
+                || write.plan().restarts) {
             return false;
         }
         long id = landings.getFirst().version().id();
-        return world.scheduler.millis()
+        Run run = attempt.goal.run;
+        boolean cameInOrder = world.runs.stream()
+                .filter(other -> other.kind == run.kind && other.name.equals(run.name) && other.number > run.number)
+                .flatMap(other -> other.goal.landings.stream())
+                .noneMatch(it -> it.version().id() == id
+                        && it.index() < landings.getFirst().index());
+        return cameInOrder
+                && world.scheduler.millis()
                                 - Math.min(
                                         attempt.madeAtMillis,
                                         landings.getFirst().atMillis())
                         < DAY_MILLIS
-                && attempt.goal.run.kind != Run.Kind.FLINK
+                && run.kind != Run.Kind.FLINK
                 && truth.now()
                         .all()
                         .filter(it -> it.uuid().equals(write.base().uuid()))

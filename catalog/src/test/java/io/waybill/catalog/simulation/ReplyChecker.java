@@ -95,9 +95,19 @@ final class ReplyChecker {
             attempt.answeredAtMillis = world.scheduler.millis();
             attempt.answeredAt = world.log.lastIndex();
         } else if (young || attempt.key() != null) {
+            // A rerun may be done in a table that was dropped hours before, and a day after the drop only its receipt
+            // is left.
+            boolean cannotShow = attempt.landing == null
+                    && attempt.answer.status() == 200
+                    && answer.errorType().equals(Problem.ALREADY_COMMITTED.type())
+                    && attempt.answer.snapshotId().equals(answer.snapshotId());
             world.coverage.add(young ? "retry within a day" : "retry after a day");
             SAME_OUTCOME.check(
-                    expired || answer.equals(attempt.answer), "%s got %s, then %s", attempt, attempt.answer, body);
+                    expired || cannotShow || answer.equals(attempt.answer),
+                    "%s got %s, then %s",
+                    attempt,
+                    attempt.answer,
+                    body);
             boolean overdue = sentAtMillis - attempt.answeredAtMillis >= DAY_MILLIS + SimulatedLog.TICK_MILLIS;
             SAME_OUTCOME.check(expired || !overdue, "%s still gets %s after 24 hours", attempt, answer);
         }
@@ -117,6 +127,7 @@ final class ReplyChecker {
             case "committed" ->
                 landingOf(attempt) != null || !truth.snapshotsOfItsRun(attempt).isEmpty();
             case "refused", "cannot-tell" -> attempt.landing == null;
+
             case "unseen" -> !hadLanded && !wasAnswered && !attempt.mayBeLost;
             case "expired" -> attempt.mayBeLost || world.scheduler.millis() - attempt.madeAtMillis >= DAY_MILLIS;
             default -> false;
@@ -135,10 +146,18 @@ final class ReplyChecker {
                                 .noneMatch(id -> id.toString().equals(answer.snapshotId())));
         Attempt.Landing landing = isRerun ? null : own;
         List<Long> ids = landing != null ? landing.snapshotIds() : truth.snapshotsOfItsRun(attempt);
+        if (lapsed && attempt.mayBeLost && landing == null && attempt.goal.run == null) {
+            // A restore lost its landing, and a later metadata file that has it may have been registered since.
+            Intent.Write write = attempt.writes().getFirst();
+            ids = truth.since(world.log.start()).stream()
+                    .flatMap(state -> state.meantBy(write.base()).stream())
+                    .filter(table -> table.metadata().snapshot(write.plan().snapshotId) != null)
+                    .map(_ -> write.plan().snapshotId)
+                    .toList();
+        }
         SAVED.check(landing != null || !ids.isEmpty(), "%s was called done, but its branch lacks it", attempt);
         SAME_OUTCOME.check(
-                attempt.writes().isEmpty()
-                        || ids.stream().map(String::valueOf).anyMatch(id -> id.equals(answer.snapshotId())),
+                attempt.writes().isEmpty() || ids.contains(Long.valueOf(answer.snapshotId())),
                 "%s landed as snapshot %s, and got %s",
                 attempt,
                 ids,
@@ -169,7 +188,11 @@ final class ReplyChecker {
                 .noneMatch(table -> table.uuid().equals(shown.uuid()) && world.lake.hasLostAFileOf(table))) {
             NO_MISSING_FILE.check(
                     !lostAListBefore(shown, sentAtMillis), "%s got a version whose lists are gone", attempt);
-            checkMetadataFile(body);
+            // An old version's file may be deleted just after the catalog has read it for this reply.
+            String file = shown.metadata().metadataFileLocation();
+            if (file == null || world.lake.exists(file) || world.lake.wasDeletedBefore(file, sentAtMillis)) {
+                checkMetadataFile(body);
+            }
         }
     }
 

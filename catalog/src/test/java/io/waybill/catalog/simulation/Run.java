@@ -2,7 +2,6 @@ package io.waybill.catalog.simulation;
 
 import java.util.List;
 import java.util.Map;
-import org.apache.iceberg.DataFile;
 
 /** A numbered piece of a job's work, which any restart of the job may make again. It is wanted once on each branch. */
 final class Run {
@@ -21,15 +20,15 @@ final class Run {
     final int number;
     final String tableUuid;
 
-    /** One for each step. Flink commits these very files again, and other jobs write their rows anew. */
-    final List<DataFile> files;
+    /** What each step first planned. Flink commits these very files again, and other jobs write their rows anew. */
+    final List<Plan> steps;
 
-    Run(Kind kind, String name, int number, String tableUuid, List<DataFile> files) {
+    Run(Kind kind, String name, int number, String tableUuid, List<Plan> steps) {
         this.kind = kind;
         this.name = name;
         this.number = number;
         this.tableUuid = tableUuid;
-        this.files = files;
+        this.steps = steps;
     }
 
     Map<String, String> summary() {

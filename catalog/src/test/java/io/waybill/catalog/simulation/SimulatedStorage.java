@@ -1,6 +1,7 @@
 package io.waybill.catalog.simulation;
 
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -8,18 +9,23 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
-import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** One caller's access to the blob store. */
-final class SimulatedStorage implements FileIO {
+final class SimulatedStorage implements SupportsPrefixOperations {
     private static final long serialVersionUID = 1;
 
     /** @param get returns null for a file that is not there */
-    record Store(Function<String, byte[]> get, BiConsumer<String, byte[]> put, Consumer<String> delete) {}
+    record Store(
+            Function<String, byte[]> get,
+            BiConsumer<String, byte[]> put,
+            Consumer<String> delete,
+            Function<String, List<FileInfo>> list) {}
 
     private final Store store;
     private final Runnable journey;
@@ -50,15 +56,25 @@ final class SimulatedStorage implements FileIO {
         return Map.of();
     }
 
+    @Override
+    public Iterable<FileInfo> listPrefix(String prefix) {
+        return call(() -> store.list.apply(prefix));
+    }
+
+    @Override
+    public void deletePrefix(String prefix) {
+        listPrefix(prefix).forEach(file -> deleteFile(file.location()));
+    }
+
     private void change(Runnable effect) {
         journey.run();
         effect.run();
         journey.run();
     }
 
-    private byte[] call(Supplier<byte[]> effect) {
+    private <T> T call(Supplier<T> effect) {
         journey.run();
-        byte[] result = effect.get();
+        T result = effect.get();
         journey.run();
         return result;
     }

@@ -5,6 +5,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.ledger.Ledger;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -34,8 +35,8 @@ final class Simulation {
     private final Operator operator;
     private final List<Client> clients;
 
-    private Simulation(long seed, UnaryOperator<Ledger> decorator) {
-        world = new World(seed);
+    private Simulation(World world, UnaryOperator<Ledger> decorator) {
+        this.world = world;
         scheduler = world.scheduler;
         Truth truth = new Truth(world);
         cluster = new Cluster(world, decorator);
@@ -50,16 +51,22 @@ final class Simulation {
 
     /** @param decorator wraps each node's ledger, to plant a bug */
     static Result run(long seed, UnaryOperator<Ledger> decorator) {
-        return new Simulation(seed, decorator).run();
+        return new Simulation(new World(seed, Set.of()), decorator).run();
+    }
+
+    /** A run that is mostly of some kinds of work, and so finds a bug in those sooner. */
+    static Result run(long seed, Set<World.Theme> focus) {
+        return new Simulation(new World(seed, focus), UnaryOperator.identity()).run();
     }
 
     /** One client follows a script, with no faults, under the same checks. */
-    static void direct(UnaryOperator<Ledger> decorator, Consumer<Client> script) {
-        Simulation simulation = new Simulation(1, decorator);
-        simulation.finish(simulation.start(simulation.clients.subList(0, 1), client -> {
+    static void direct(UnaryOperator<Ledger> decorator, Consumer<Script> script) {
+        Simulation simulation = new Simulation(new World(1, Set.of()), decorator);
+        CompletableFuture<Void> work = simulation.start(simulation.clients.subList(0, 1), client -> {
             simulation.setUp(client);
-            script.accept(client);
-        }));
+            script.accept(client.script());
+        });
+        Promise.PROGRESS.check(simulation.scheduler.runUntil(work::isDone, Duration.ofDays(3)), "the script is stuck");
     }
 
     private Result run() {
@@ -77,6 +84,7 @@ final class Simulation {
         cluster.sweep();
         idle();
         finish(start(clients.subList(0, 3), client -> IntStream.range(0, 3).forEach(_ -> client.retryLate())));
+        operator.bringFilesBack();
         finish(start(clients.subList(0, 1), client -> World.NAMES.forEach(client::doSoundWork)));
         return new Result(scheduler.traceHash(), world.coverage);
     }

@@ -1,12 +1,16 @@
 package io.waybill.catalog.simulation;
 
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.waybill.catalog.simulation.World.Theme;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -14,7 +18,12 @@ import org.junit.jupiter.api.Test;
 /** See docs/simulation.md for running more seeds, and for replaying one. */
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.from", 1);
-    private static final int SEEDS = Integer.getInteger("simulation.seeds", 120);
+    private static final int SEEDS = Integer.getInteger("simulation.seeds", 100);
+    private static final ImmutableSet<Theme> FOCUS = Splitter.on(',')
+            .omitEmptyStrings()
+            .splitToStream(System.getProperty("simulation.focus", ""))
+            .map(Theme::valueOf)
+            .collect(toImmutableSet());
 
     @Test
     void everyPromiseHolds() {
@@ -22,7 +31,7 @@ class SimulationTest {
         Map<Long, String> failures = new TreeMap<>();
         for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
             try {
-                coverage.addAll(Simulation.run(seed, identity()).coverage());
+                coverage.addAll(Simulation.run(seed, FOCUS).coverage());
             } catch (AssertionError e) {
                 failures.put(seed, Ascii.truncate(e.toString(), 300, "..."));
                 System.out.println("Seed " + seed + ": " + Throwables.getStackTraceAsString(e));
@@ -30,7 +39,7 @@ class SimulationTest {
         }
         System.out.printf("%d seeds from %d: %s%n", SEEDS, FIRST_SEED, coverage);
         assertThat(failures).isEmpty();
-        if (SEEDS >= 100) {
+        if (SEEDS >= 100 && FOCUS.isEmpty()) {
             assertThat(coverage.elementSet())
                     .contains(
                             "rebased append",

@@ -1,6 +1,7 @@
 package io.waybill.catalog.simulation;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Lists;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.simulation.Intent.Assertion;
@@ -9,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
 
 /** An unmodified Iceberg client: it writes its own manifests, commits, and builds again after a conflict. */
 final class StockEngine {
@@ -62,13 +66,29 @@ final class StockEngine {
         for (Part part : parts) {
             String branch = part.plans.getFirst().branch;
             ObjectNode commit = branch == null ? Commits.commitTo(part.base) : Commits.asserting(part.base, branch);
+            boolean expires = world.weather.isFaulty()
+                    && sendsKeys
+                    && goal.run == null
+                    && parts.size() == 1
+                    && scheduler.chance(0.02 * world.weight(World.Theme.REFS));
             StockSnapshot previous = null;
             for (Plan plan : part.plans) {
-                Assertion assertion = previous == null ? assertion(part.base, plan) : Assertion.NOTHING;
+                Assertion assertion =
+                        previous != null ? Assertion.NOTHING : expires ? Assertion.AT_BASE : assertion(part.base, plan);
                 intents.add(new Intent.Write(part.base, assertion, plan));
                 previous = new StockSnapshot(world, part.base, plan, previous);
                 previous.addTo(commit, session.nextNumber());
                 snapshots.add(previous);
+            }
+            if (expires) {
+                Set<Long> ids =
+                        new TreeSet<>(Lists.transform(part.base.metadata().snapshots(), Snapshot::snapshotId));
+                part.base.metadata().refs().keySet().stream()
+                        .filter(ref -> !ref.equals(branch))
+                        .map(part.base::headId)
+                        .forEach(ids::remove);
+                Commits.expire(commit, ids);
+                intents.add(new Intent.Expire(part.base, ids));
             }
             transaction.withArray("table-changes").add(commit);
         }
@@ -97,7 +117,8 @@ final class StockEngine {
     private Assertion assertion(Version base, Plan plan) {
         boolean allowed = Objects.requireNonNullElse(
                 rebaseHeader, base.metadata().propertyAsBoolean(RebaseConsent.ENABLED, false));
-        boolean movable = (plan.isAppend() && plan.source == null) || plan.operation.equals(DataOperations.REPLACE);
+        boolean movable = (plan.isAppend() && plan.source == null && !plan.restarts)
+                || plan.operation.equals(DataOperations.REPLACE);
         return allowed && movable ? Assertion.BASE_IS_ANCESTOR : Assertion.AT_BASE;
     }
 

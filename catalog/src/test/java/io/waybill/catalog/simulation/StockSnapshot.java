@@ -30,7 +30,7 @@ final class StockSnapshot {
         this.lake = world.lake;
         this.base = base;
         this.plan = plan;
-        Snapshot head = base.head(plan.branch);
+        Snapshot head = plan.parentOn(base);
         List<ManifestFile> manifests = new ArrayList<>();
         if (previous != null) {
             manifests.addAll(lake.readList(previous.list));
@@ -49,6 +49,14 @@ final class StockSnapshot {
 
     /** Adds itself to its table's part of a commit or transaction. */
     void addTo(ObjectNode commit, int attempt) {
+        if (plan.restarts) {
+            Commits.setRef(
+                    commit,
+                    plan.branch,
+                    parentId == null
+                            ? null
+                            : SnapshotRef.branchBuilder(parentId).build());
+        }
         ObjectNode snapshot = Commits.update(commit, "add-snapshot")
                 .putObject("snapshot")
                 .put("snapshot-id", plan.snapshotId)

@@ -78,8 +78,14 @@ final class Tables {
                 .filter(_ -> scheduler.chance(share))
                 .forEach(snapshot -> ids.add(snapshot.snapshotId()));
         base.metadata().refs().values().forEach(ref -> ids.remove(ref.snapshotId()));
+        expire(base, ids);
+    }
+
+    void expire(Version base, Set<Long> ids) {
         if (!ids.isEmpty()) {
-            change(Operation.COMMIT_TABLE, base.name(), Commits.expiring(base, ids), new Intent.Expire(base, ids));
+            ObjectNode body = Commits.commitTo(base);
+            Commits.expire(body, ids);
+            change(Operation.COMMIT_TABLE, base.name(), body, new Intent.Expire(base, ids));
         }
     }
 
@@ -133,7 +139,7 @@ final class Tables {
         change(Operation.REGISTER_TABLE, "", body, new Intent.Register(name, file, overwrites));
     }
 
-    private void setRef(Version base, String name, SnapshotRef ref) {
+    void setRef(Version base, String name, SnapshotRef ref) {
         ObjectNode body = Commits.asserting(base, name);
         Commits.setRef(body, name, ref);
         change(Operation.COMMIT_TABLE, base.name(), body, new Intent.SetRef(base, name, ref));

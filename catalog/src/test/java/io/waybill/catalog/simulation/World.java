@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What all the parts of one run share. */
 final class World {
@@ -50,21 +51,22 @@ final class World {
     /** Whether the last request that had to be sent again was kept out by a deletion. */
     boolean metADeletion;
 
-    /** Low or none, since a node stops overlapping its file checks once one has failed. */
+    /** Mostly low or none, since a node stops overlapping its file checks once one has failed. */
     private final double lostUploads;
 
     private final Map<Theme, Integer> weights = new EnumMap<>(Theme.class);
 
-    World(long seed) {
+    /** @param focus the only themes, or none to draw them */
+    World(long seed, Set<Theme> focus) {
         scheduler = new Scheduler(seed);
         lake = new Lake(scheduler::millis);
         contents = new Contents(lake);
         planner = new Planner(this);
         weather = new Weather(scheduler);
         heat = scheduler.pick(List.of(0.0, 0.5, 0.95));
-        lostUploads = scheduler.pick(List.of(0.0, 0.03, 0.1));
+        lostUploads = scheduler.pick(List.of(0.0, 0.0, 0.03, 0.3));
         for (Theme theme : Theme.values()) {
-            weights.put(theme, scheduler.pick(List.of(0, 1, 1, 4)));
+            weights.put(theme, focus.isEmpty() ? scheduler.pick(List.of(0, 1, 1, 4)) : focus.contains(theme) ? 8 : 0);
         }
         log = new SimulatedLog(scheduler);
         outside = scheduler.new Machine();

@@ -22,7 +22,10 @@ record WriteChecker(World world) {
         String branch = write.plan().branch;
         Long headId = table.headId(branch);
         Long baseId = write.base().headId(branch);
-        if (!Objects.equals(baseId, headId) && write.assertion() != Assertion.NOTHING) {
+        // A branch that is gone starts again from main, so main may stand in for its head.
+        boolean atBase =
+                Objects.equals(baseId, headId) || (baseId != null && baseId.equals(Version.idOf(table.head(branch))));
+        if (!atBase && write.assertion() != Assertion.NOTHING) {
             world.coverage.add("rebased " + snapshot.operation());
             LINEAR_HISTORY.check(
                     write.assertion() == Assertion.BASE_IS_ANCESTOR
@@ -32,6 +35,20 @@ record WriteChecker(World world) {
                     write.assertion(),
                     baseId,
                     headId);
+        }
+        if (write.plan().restarts) {
+            // Or a rerun would discard every commit since its first run.
+            AT_MOST_ONCE.check(
+                    write.plan().step == null
+                            || world.history
+                                    .snapshotsOf(
+                                            table.head(branch),
+                                            write.plan().step.run())
+                                    .isEmpty(),
+                    "%s moved its branch back past itself, and landed again",
+                    write.plan().step);
+            world.coverage.add(write.plan().start == null ? "replaced" : "rolled back and wrote");
+            return write.plan().start;
         }
         // Without a branch to be on, it may stay on the snapshot that its client built it on.
         Snapshot builtOn = write.base().head(branch);
