@@ -15,12 +15,13 @@ import org.junit.jupiter.api.Test;
 
 /** Runs 1 and 3 have landed. However run 2 is sent, the client neither calls it done nor gives up its files. */
 class SkippedRunsTest extends OnACluster {
-    private final Commit second = Commit.create().asWriter("nightly", 2);
+    private Commit second;
 
     @BeforeEach
     void skipARun() {
         append(Commit.create().asWriter("nightly", 1));
         append(Commit.create().asWriter("nightly", 3));
+        second = Commit.create().asWriter("nightly", 2);
     }
 
     @Test
