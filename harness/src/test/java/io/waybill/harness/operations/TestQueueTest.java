@@ -39,6 +39,7 @@ class TestQueueTest {
             Files.createDirectories(dir.resolve(folder));
         }
         Files.copy(Operator.CHECKOUT.resolve("testing/run"), dir.resolve("testing/run"), COPY_ATTRIBUTES);
+        Files.writeString(dir.resolve("testing/alone"), "ledger:PassingTooTest\n");
         Files.createFile(dir.resolve("pom.xml"));
         Files.createFile(dir.resolve("ledger/target/test.classpath"));
         assertThat(Files.writeString(dir.resolve("jdk/bin/java"), JAVA).toFile().setExecutable(true))
