@@ -31,11 +31,12 @@ final class MissingFiles {
     private static final int FEWEST_FOR_A_LISTING = 8;
 
     /** A listing's pages come one after another, so a prefix with more files is split into several that are listed at once. */
-    private static final int MOST_FOR_A_LISTING = 250;
+    private static final int MOST_FOR_A_LISTING = 1000;
 
     /** A listing ends after this many entries for each file that it seeks, since a directory may be full of others. */
-    private static final int ENTRIES_PER_FILE = 64;
+    private static final int ENTRIES_PER_FILE = 32;
 
+    private static final int ENTRIES_PER_PAGE = 1000;
     private static final int FIRST_FILTER = 1 << 10;
     private static final int LAST_FILTER = 1 << 22;
     private static final double FALSE_POSITIVES = 1e-9;
@@ -114,7 +115,8 @@ final class MissingFiles {
         checkpoint.run();
         try {
             if (!listingFails && Locations.isStorable(prefix.text + "-")) {
-                warehouse.list(prefix.text, ENTRIES_PER_FILE * prefix.files).forEach(this::remember);
+                warehouse.list(
+                        prefix.text, Math.max(ENTRIES_PER_PAGE, ENTRIES_PER_FILE * prefix.files), this::remember);
             }
         } catch (StorageException e) {
             listingFails = true;

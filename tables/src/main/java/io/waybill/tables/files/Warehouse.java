@@ -3,7 +3,6 @@ package io.waybill.tables.files;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -24,11 +23,11 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
@@ -354,18 +353,15 @@ public final class Warehouse {
     }
 
     /**
-     * The first few locations that start with some text, or none if the FileIO cannot list. A FileIO may take the text
-     * for a directory, so a file that is not listed may still exist.
+     * Visits the first few locations that start with some text, or none if the FileIO cannot list. A FileIO may take the
+     * text for a directory, so a file that is not listed may still exist.
      */
-    public List<String> list(String prefix, int limit) {
+    public void list(String prefix, int limit, Consumer<String> visitor) {
         requireInside(prefix + "-");
         try {
-            return io instanceof SupportsPrefixOperations listable
-                    ? Streams.stream(listable.listPrefix(prefix))
-                            .limit(limit)
-                            .map(FileInfo::location)
-                            .toList()
-                    : List.of();
+            if (io instanceof SupportsPrefixOperations listable) {
+                Iterables.limit(listable.listPrefix(prefix), limit).forEach(file -> visitor.accept(file.location()));
+            }
         } catch (RuntimeException e) {
             throw new StorageException(prefix, e);
         }
