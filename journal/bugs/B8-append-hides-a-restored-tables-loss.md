@@ -6,3 +6,5 @@
 - **Fix:** a commit that adds a snapshot waits for the same search, and gets 503 while a file is missing. Nothing is recorded, so it can land once the files are back.
 - **Test:** `BrokenSnapshotsTest.aRestoredTableTakesNoSnapshotUntilItsManifestIsBack`.
 - **Cost:** after a restore, a table's first such commit waits for a read of its list and a look for each manifest, and gets 503 if storage fails those.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

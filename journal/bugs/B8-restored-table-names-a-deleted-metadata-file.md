@@ -6,4 +6,4 @@
 - **Fix:** after the takeover it also looks for each table's metadata file, and writes a new one if that is gone.
 - **Test:** `BrokenSnapshotsTest.aRestoredTableThatLacksOnlyItsMetadataFileGetsANewOne`.
 - **Cost:** one look in storage for each table.
-- **Open:** until then a load names the old file, as it names older snapshots that lack files. Test: `aRestoredClustersFirstLoadNamesNoMissingMetadataFile`.
+- **Left at first:** until the takeover a load named the old file. Now [one search](../tables-that-come-back.md) comes before the first load (`aRestoredClustersFirstLoadNamesNoMissingMetadataFile`).

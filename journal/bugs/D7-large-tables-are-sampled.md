@@ -8,3 +8,5 @@
 - **Cost:** one request to storage for each live file, 64 at once, and a register reads the refs' manifests twice. By arithmetic, a
   million files at 20 ms take five minutes, which is longer than some clients wait.
   `waybill table undrop` therefore waits for up to an hour. The tester `t2-files`, a model, measured 48 s for 80,000 files at 25 ms.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

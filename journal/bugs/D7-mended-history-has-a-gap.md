@@ -12,6 +12,8 @@
 
 - **What failed:** the shorter walk no longer reached the current snapshot, so a restored table that had lost it had its history expired. It is now looked for by itself
   (`aTableThatHasLostItsCurrentSnapshotKeepsItsHistoryForWhenItsFilesComeBack`).
-- **Cost:** a broken snapshot stays if its parent does (`aBrokenSnapshotThatFollowsAWholeOneGoes`, expected to fail), or if storage failed before the walk reached it.
+- **Cost:** a broken snapshot stays if its parent does, or if storage failed before the walk reached it.
   Expiring its whole ancestors too would throw away history that can be read. Deletions wait while the background reads what a register left, and for as long as storage refuses that.
 - **Tests changed:** `anOldestSnapshotThatLacksItsListOrAManifestGoesAlone` asserted the gap. Its broken snapshot is now the oldest.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

@@ -6,3 +6,5 @@
 - **Fix:** a broken snapshot also stays if its source does.
 - **Test:** `MendedPicksTest`.
 - **Cost:** such a snapshot stays, though it cannot be read.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

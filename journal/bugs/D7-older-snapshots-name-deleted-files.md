@@ -14,3 +14,5 @@
   - The chain back to a sink's last commit stays, since the sink would otherwise make that commit again.
   - Older snapshots' data files are not looked for. Every rewritten manifest repeats them, so it would take millions of requests.
     An expiry that ran to its end has deleted the list too. Past 256 MiB of history only lists are looked for.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

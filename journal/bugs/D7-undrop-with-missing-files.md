@@ -6,4 +6,4 @@
 - **Fix:** both look for the refs' live files (`FileSample`).
 - **Test:** `SparedFilesTest.neitherUndropNorRegisterBringsBackATableThatLacksADataFile`.
 - **Cost:** up to 20,000 requests to storage for each. A damaged table can be registered only with `check-data-files=false`.
-- **Left:** past 20,000 files it is an even sample, since all of them would outlast the request.
+- **Left at first:** past 20,000 files it was an even sample. Now [one search](../tables-that-come-back.md) looks for all.

@@ -4,7 +4,7 @@
 | --- | --- | --- | --- | --- |
 | The fixer `deletion`, a model, by reading, and the tester `t3-operator`, a model | Once a copy had been unregistered too, the restored cluster deleted the lists of a table that had left | The copy's departure took the lost one's number | A notice holds its table's id. Another table's departure leaves that number unused | `aLaterDepartureDoesNotMakeARestoredClusterForgetTheOneThatItHasLost` |
 | The tester `t3-operator`, a model | It did so too if another `warehouse` location had been put first | Notices were sought only in the first | They are sought in all | `aLostDepartureIsFoundThoughAnotherLocationHasBeenPutFirst` |
-| The same tester | A purge deleted a file that a table of another UUID had taken along | The backup never knew that table | A departure counts for each table in its directories too, up to 1,000 | `norAFileThatATableOfAnotherUuidTookAlong` |
+| The same tester | A purge deleted a file that a table of another UUID had taken along | The backup never knew that table | A departure counts for each table in its directories too, up to 1,000 | `DepartedTablesTest.aRestoredPurgeSparesDirectoriesOfATableThatLeftOnceItsNeighbourWasErased` |
 
 The counts have since been [replaced](O1-departure-notices-are-counted-off.md), and these costs with them.
 

@@ -7,4 +7,4 @@
 - **Test:** `SparedFilesTest`, `RecoveryRunbookTest`.
 - **Cost:** with nightly backups, expired files and their rows stay for a day, not an hour. A row is about 180 bytes, and an append leaves about two, so a cluster that
   expires at the peak should save more often. That is counted, not measured.
-- **Left:** a backup that is older than its hold, or from before this release, can name deleted files, and the restored cluster does not look for them.
+- **Left at first:** a backup that is older than its hold can name deleted files. The restored cluster now looks for them in [one search](../tables-that-come-back.md).

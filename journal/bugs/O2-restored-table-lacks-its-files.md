@@ -10,3 +10,5 @@
 - **Wrong at first:** while storage hung, each such load waited 31 s (the tester `t2-files`, a model). It now waits for a second, and is then
   served unchecked (`SparedFilesTest.aRestoredClusterServesLoadsWhileStorageHangs`).
 - **Left,** and fixed [later](D7-older-snapshots-name-deleted-files.md): older snapshots.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

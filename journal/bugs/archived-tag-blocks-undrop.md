@@ -4,6 +4,7 @@
 - **Showed:** a table that took appends was dropped, and each undrop got 503 for the tag's list. A purge would have followed.
 - **Cause:** an undrop reads each ref's list and manifests, and took every failure of storage for a passing one.
 - **Fix:** it passes over a list or manifest at S3's `InvalidObjectState`, and still looks for the rest. Any other failure is a 503.
-- **Test:** `BrokenSnapshotsTest.norDoesAnArchivedTagKeepOneFromBeingUndropped`, `anUndropStillLooksForTheOtherFiles`.
+- **Test:** `BrokenSnapshotsTest.anUndropLandsWhateverStorageSaysAndOnlyAnArchivedTagIsPassedOver`, `anUndropStillLooksForTheOtherFiles`.
 - **Cost:** files that only an archived one names are not looked for.
-- **Open:** a register still gets 503 there (`norFromBeingRegistered`). It must see every live file to refuse those that a purge is deleting, and it loses nothing by waiting for a thaw.
+- **The rule:** a register still gets 503 there (`aRegisterWaitsUntilStorageHasThawedATagsList`). It must see every live file to refuse those that a purge is deleting, and it loses nothing by waiting for a thaw.
+- **Since then** an undrop lands at any failure of storage, and [one search](../tables-that-come-back.md) follows it.

@@ -6,3 +6,5 @@
 - **Fix:** it is not recorded until it has its current snapshot.
 - **Test:** `RestoredHeadsTest.aTableWhoseFilesComeBackAfterTheTakeoverIsMendedThen`.
 - **Cost:** each round of mending looks at such a table's current snapshot again, within the round's time, until it is repaired or dropped.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

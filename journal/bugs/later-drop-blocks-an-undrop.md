@@ -7,3 +7,5 @@
 - **Test:** `UndropTest.aLaterTableThatItsEngineHasPurgedGivesWay`, which failed without the fix.
 - **Cost:** an undrop may bring back an earlier table than the caller meant.
 - **Failed:** the first fix gave way to any earlier drop. The tester `t5-purges`, a model, had it bring back a table that had moved to another catalog, whose files expiry then deleted, and a stale registration. `noTableGivesWayToOneThatHasLeft` and `noTableGivesWayToAnEarlierVersionOfItself` failed with it.
+
+This describes an earlier design. Today [one search](../tables-that-come-back.md) checks every table that comes back, with other costs and limits.

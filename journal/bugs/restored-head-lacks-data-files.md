@@ -6,5 +6,5 @@
 - **Fix:** it also looks for 4 live files in each of the 4 newest data manifests, and stops at the first that exists. If none does, loads get 422 and new snapshots 503.
 - **Test:** `RestoredHeadsTest.aTableThatHasLostItsDataIsRefusedUntilThatIsBack`.
 - **Cost:** for a whole head, each node reads its list once more and one manifest, and looks for one file.
-- **Open:** a head that has lost only some data files (`aTableThatHasLostOnlySomeOfItsDataIsRefused`). A search of every file was considered and not built. Each node would repeat it after each start while commits wait, and
-  a load waits only a second for it. It would also close a table whose old partitions a storage rule deletes, to the very commit that could take them out.
+- **Left at first:** a head that had lost only some data files (`aTableThatHasLostOnlySomeOfItsDataIsRefused`). Each node would have repeated a search of every file after each start, and it would
+  close a table whose old partitions a storage rule deletes. Now [one search](../tables-that-come-back.md) is recorded once, and an operator can accept such a table.

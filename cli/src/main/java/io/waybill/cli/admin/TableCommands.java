@@ -63,7 +63,7 @@ public final class TableCommands {
 
     @Command(description = "Bring back a table that was dropped in the last 24 hours.")
     void undrop(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
-        remote.patientClient().post(Names.tablePath(table) + "/undrop", Map.of());
+        remote.client().post(Names.tablePath(table) + "/undrop", Map.of());
         remote.done(table + " is back.");
     }
 
