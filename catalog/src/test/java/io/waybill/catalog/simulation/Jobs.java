@@ -60,8 +60,8 @@ final class Jobs {
                                 "main", world.contents.write(base, List.of(world.contents.newRow()))))
                         .limit(kind == Run.Kind.WRITER && scheduler.chance(0.3) ? 2 : 1)
                         .toList();
-        boolean alone = kind == Run.Kind.FLINK && OpenBug.CHECKPOINTS_OUT_OF_ORDER.isAvoided();
-        return plan(base, kind, alone ? "job" + world.runs.size() : scheduler.pick(List.of("x", "y")), steps);
+
+        return plan(base, kind, scheduler.pick(List.of("x", "y")), steps);
     }
 
     Run plan(Version base, Run.Kind kind, String name, List<Plan> steps) {

@@ -53,10 +53,6 @@ final class Plan {
         return restarts ? start : table.head(branch);
     }
 
-    boolean continuesARun() {
-        return step != null && step.index() > 0;
-    }
-
     boolean isAppend() {
         return operation.equals(DataOperations.APPEND);
     }

@@ -184,8 +184,6 @@ final class Planner {
     Plan pickAny(Version base, String branch) {
         List<Snapshot> appends = base.metadata().snapshots().stream()
                 .filter(snapshot -> world.history.planOf(snapshot).isAppend())
-                .filter(snapshot -> !OpenBug.PICK_OF_A_REGISTERED_PART.isAvoided()
-                        || !world.history.planOf(snapshot).continuesARun())
                 .toList();
         if (appends.isEmpty()) {
             return append(base, branch);

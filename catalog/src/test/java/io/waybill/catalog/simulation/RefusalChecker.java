@@ -38,9 +38,7 @@ record RefusalChecker(World world, Truth truth) {
         }
         if (answer.status() == 422 && attempt.goal.run != null) {
 
-            boolean isKnown = OpenBug.REDO_BELOW_AN_EXPIRED_PART.isAvoided() && message.contains("may be partly");
-            PROGRESS.check(
-                    isKnown || !isPlainRerun(attempt), "%s should be done or land again, and got %s", attempt, message);
+            PROGRESS.check(!isPlainRerun(attempt), "%s should be done or land again, and got %s", attempt, message);
         }
     }
 
@@ -93,7 +91,7 @@ record RefusalChecker(World world, Truth truth) {
 
     /**
      * Whether the catalog cannot be in doubt: the run is one snapshot, which first landed in the last day and before any higher number, and only ever
-     * in the table that has had the request's name since it was made. That table has no copy, and has had the branch all the while.
+     * in the table that has had the request's name since it was made. No later run of its writer has several snapshots, whose parts could lapse. That table has no copy, and has had the branch all the while.
      */
     private boolean isPlainRerun(Attempt attempt) {
         List<Attempt.Landing> landings = attempt.goal.landings;
@@ -109,9 +107,9 @@ record RefusalChecker(World world, Truth truth) {
         Run run = attempt.goal.run;
         boolean cameInOrder = world.runs.stream()
                 .filter(other -> other.kind == run.kind && other.name.equals(run.name) && other.number > run.number)
-                .flatMap(other -> other.goal.landings.stream())
-                .noneMatch(it -> it.version().id() == id
-                        && it.index() < landings.getFirst().index());
+                .noneMatch(other -> other.goal.landings.stream()
+                        .anyMatch(it -> it.version().id() == id
+                                && (it.index() < landings.getFirst().index() || other.steps.size() > 1)));
         return cameInOrder
                 && world.scheduler.millis()
                                 - Math.min(

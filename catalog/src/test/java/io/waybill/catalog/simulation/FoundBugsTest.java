@@ -4,15 +4,14 @@ import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.simulation.Run.Kind;
+import io.waybill.protocol.Problem;
 import java.time.Duration;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The shortest stories of the {@link OpenBug}s. The simulation's checks judge each step. */
-class OpenBugsTest {
+/** The shortest stories of what random runs found, since a seed replays only on one commit. The usual checks judge each step. */
+class FoundBugsTest {
     @Test
-    @ExpectedToFail(value = "A register goes by a sink's last checkpoint", withExceptions = Promise.Broken.class)
     void aCheckpointThatALowerOneFollowedLandsOnceThroughARegister() {
         Simulation.direct(identity(), script -> {
             Run lower = script.plan(Kind.FLINK, 1);
@@ -29,7 +28,6 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A register hides the run's expired snapshot", withExceptions = Promise.Broken.class)
     void aRegisteredRunIsNotDoneIfOnlyItsLastSnapshotWasPicked() {
         Simulation.direct(identity(), script -> {
             script.append();
@@ -44,8 +42,7 @@ class OpenBugsTest {
     }
 
     @Test
-    @ExpectedToFail("The later run's expired part casts doubt on every lower number")
-    void aRunThatWasRolledBackLandsAgainAfterPartOfALaterOneHasExpired() {
+    void aRolledBackRunGetsCannotTellOncePartOfALaterOneHasExpired() {
         Simulation.direct(identity(), script -> {
             Snapshot start = script.append();
             Run run = script.plan(Kind.WRITER, 1);
@@ -55,7 +52,7 @@ class OpenBugsTest {
 
             script.make(run, "main");
 
-            assertThat(run.goal.landings).hasSize(2);
+            assertThat(script.world().attempts.getLast().answer.errorType()).isEqualTo(Problem.CANNOT_TELL.type());
         });
     }
 }
