@@ -5,6 +5,6 @@
   every commit got 409.
 - **Cause:** the survey reads only the last of a row of appends, so the manifest's directory was not in the index.
 - **Fix:** a manifest in an unknown directory is read, and passes if all the files that it names are in the table's. The survey does find every data file.
-- **Test:** `OverwrittenFilesTest.butOneBuildsOnAManifestOfItsOwnFilesThatWasStagedElsewhere`.
+- **Test:** `OverwrittenFilesTest.aCommitBuildsOnAManifestOfItsOwnFilesThatWasStagedElsewhere`.
 - **Cost:** such a manifest is read each time that its list is.
 - **Rejected:** a survey of every list, which would hold up all deletions for hours on a long history.

@@ -76,7 +76,7 @@ class OverwrittenFilesTest extends OnOneTable {
 
     /** The survey of a registered table reads only some of its lists, and so does not meet this manifest. */
     @Test
-    void butOneBuildsOnAManifestOfItsOwnFilesThatWasStagedElsewhere() {
+    void aCommitBuildsOnAManifestOfItsOwnFilesThatWasStagedElsewhere() {
         DataFile staged = Lake.file(table);
         String path = catalog.warehouse + "/staging/manifest.avro";
         table.newFastAppend().appendManifest(stagedAt(path, staged)).commit();
@@ -168,7 +168,7 @@ class OverwrittenFilesTest extends OnOneTable {
     }
 
     @Test
-    void butItCarriesOverOneThatAnAdminBroughtIn() {
+    void aLaterCommitCarriesOverAForeignFileThatAnAdminBroughtIn() {
         DataFile own = Lake.file(table);
         table.newFastAppend().appendFile(own).appendFile(theirs).commit();
         catalog.failOver();
