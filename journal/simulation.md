@@ -47,3 +47,56 @@ The first three, and the purged file, have tests of their own, since a seed repl
   that a refused request never lands: with the lookup checks switched off, this bug failed 105 of 200 seeds, 95 as
   `SAME_OUTCOME`, 10 as `PROGRESS` and none by landing. A copy lands only if the reason for the refusal has gone and its
   client has not yet deleted the file. `aRefusalThatLandsIsCaught` scripts that: drop, append, undrop, the same append.
+
+## Registers, picks, runs, delete files and restores
+
+Most pages in `bugs/` are about these, and the simulation had none of them. Testers found those bugs one at a time.
+
+| Question | Chosen | Why not the other |
+| --- | --- | --- |
+| How does the model know a table? | By the ledger's id for it, and a snapshot by its manifest list | It went by UUID, but copies share one. One snapshot id can land on two parents, in two copies or across a restore |
+| Where does the truth come from? | The rows of a replica | It came from a catalog's loads, but a table that has come back is now searched at its first load, which writes |
+| When is "done" judged? | At the reply: the branch had the whole run at some position since the request was made | At the log's step is sharper, but a request without a key cannot be matched to its step |
+| How are old fixes taken out for CI? | A class loader empties one method | Wrapping the ledger reaches only what is stored. A switch in the product is one more way to break it |
+| Uniform random actions? | Themes for each seed, and two compound actions | With themes alone, the undone delete showed in 1 seed of 80. A compaction that waits for deletes made that 6 of 100. The forgetful register went from 0 of 100 to 5 of 28 with "append, expire, register" between a run and its rerun |
+
+### Old bugs, with their fixes taken out
+
+Each with only its own theme, seeds from 1, on a machine whose load average was about 200 on 32 cores. Times include starting
+the JVM, which took about 20 s there. The rates are from the commits at which each was tuned.
+
+| Page in `bugs/` | Method emptied | Seeds that found it | First after |
+| --- | --- | --- | --- |
+| `M3-deletes-undone` | `NeededDeletes.unseenByCompaction` | 4, 31, 32, 42, 60, 65 of 100 | 30 s |
+| `G8-runs-lost-by-a-register` | `RunHandover.takeHorizons` | 4, 6, 12, 16, 19 of 28 | 24 s |
+| `rerun-on-top-of-its-own-part` | `RunRule.requireNoPart` | 13, 15, 28, 38, 40, 52, 68, 83 of 100 | 30 s |
+| `cherry-pick-of-a-forgotten-run` | `RunRule.requireNewPicks`, which is more than that fix | 3, 6, 7, 10 of 10 | 19 s |
+| `O2-restore-loses-files` | `BackupHolds.all` | 5, 9, 10, 12 of 12 | 18 s |
+| `O1-restore-takes-back-a-table-that-left` | `Departures.mayConcern` | **None** of 80, and none of 100 with a stricter check | |
+
+The last is not in CI. It needs a save, an unregister, a restore, a takeover, an expiry, the end of the hold and a sweep, in that order, and a
+run has three bursts. That is a guess at the cause. Whoever replaces the deleter should not count on random runs for departures.
+
+### New bugs
+
+| Bug | Found in | Now |
+| --- | --- | --- |
+| A Flink commit that was compacted and had expired landed again after a register | 2 of the first 240 seeds | Fixed |
+| A cherry-pick whose source had been forgotten doubled the source's run | 1 of those 240 | Fixed: "cannot tell" |
+| A pick of a run's last snapshot made the rerun "done", and the first one's rows were lost | 1 of 400, and 2 of 600 under the new rule for runs | Fixed |
+| The same after a register, if the first snapshot had expired | 2 of 210 | Fixed |
+| A register went by a sink's last checkpoint and not its highest, so a higher one landed twice | 1 of those 210 | Fixed |
+| The loser of two undrops was told that nothing had been dropped | 1 of 400 | Fixed |
+| A rolled-back run gets "cannot tell" once part of a later run has expired | 2 of 320 | Made the rule |
+| A broken snapshot that no branch has stays if a sink committed before it, and loads name its missing file | 1 of 400 | Open, in `FoundBugsTest`. Until then the simulated engine spares tables with a sink's commit |
+
+### Where the model was wrong
+
+- A write to a branch that does not exist builds on main, so an append that asserts a removed branch's head lands if main is there.
+- A request without a key has a derived one for only a day. After that it can land though it once got a 409, unless its client
+  has deleted its files. The model had called that a broken promise, and now checks only that no file is missing.
+- A replay may name an old metadata file that is deleted between the catalog's read of it and the reply. The model allows
+  that, as it did for lists, only if the file was there when the request was sent.
+- Adding a compaction's output again after a rollback doubles rows on any catalog, so jobs add again only original files.
+- One real timer, in the old search of restored tables, made 1 seed in 600 fail to replay on a loaded machine.
+- One more second between bursts pushed the gap of "just under a day" past the day, and the planted early expiry went unseen for 500 seeds.

@@ -8,6 +8,7 @@ import io.waybill.protocol.Problem;
 import java.time.Duration;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest stories of what random runs found, since a seed replays only on one commit. The usual checks judge each step. */
 class FoundBugsTest {
@@ -53,6 +54,22 @@ class FoundBugsTest {
             script.make(run, "main");
 
             assertThat(script.world().attempts.getLast().answer.errorType()).isEqualTo(Problem.CANNOT_TELL.type());
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Every broken snapshot after a sink's last commit stays, though the sink needs only its branch's",
+            withExceptions = Promise.Broken.class)
+    void aBrokenSnapshotThatNoBranchHasGoesThoughASinkCommittedBeforeIt() {
+        Simulation.direct(identity(), script -> {
+            script.make(script.plan(Kind.FLINK, 1), "main");
+            Snapshot staged = script.make(script.plan(Kind.WRITER, 1), null);
+            script.tables().drop(Script.TABLE, true);
+            script.world().lake.lose(staged.manifestListLocation());
+            script.tables().undrop(Script.TABLE);
+
+            script.load();
         });
     }
 }
