@@ -6,8 +6,17 @@ import java.util.Arrays;
 
 /** Builds the compact byte strings that keys, values and commands are made of. {@link Unpacker} reads them. */
 public final class Packer {
-    private byte[] buffer = new byte[64];
+    private byte[] buffer;
     private int size;
+
+    public Packer() {
+        this(64);
+    }
+
+    /** Starts with room for this many bytes, and grows if more are packed. */
+    public Packer(int capacity) {
+        buffer = new byte[capacity];
+    }
 
     /** One byte. */
     public Packer tag(int value) {

@@ -10,7 +10,7 @@ public final class MemoryDisk {
 
     /** Treats the content as a backup, and begins a new log on it. */
     public void restore() {
-        Batch batch = new Batch(backend);
+        Batch batch = new Batch();
         Position.restoredFrom(backend).writeTo(batch);
         backend.write(batch);
     }

@@ -7,11 +7,6 @@ interface Backend extends View {
     /** Stores the whole batch or, after a crash, perhaps none of it and of any later one. */
     void write(Batch batch);
 
-    /** Does the part of a write that need not wait for earlier ones, and returns the rest, which must be run once. */
-    default Runnable prepare(Batch batch) {
-        return () -> write(batch);
-    }
-
     /** Reads from a view that later writes do not change. */
     <T> T frozen(Function<View, T> reader);
 

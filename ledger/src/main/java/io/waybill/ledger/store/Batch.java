@@ -2,112 +2,111 @@ package io.waybill.ledger.store;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Changes that are not yet written, laid over the state that they change. */
-final class Batch implements View {
-    /** A deleted range. It hides what lies below the batch, never the batch's own changes. */
-    record Gap(Space space, byte[] from, byte[] to) {
-        boolean covers(Space keySpace, byte[] key) {
-            return space == keySpace && ordered(key, to) && !ordered(key, from);
-        }
-    }
+/**
+ * Changes that are not yet written, in the order in which they were made. One thread builds it, and it must not change
+ * once a backend has it. Its indexes are flat arrays, since a tree costs more to build than RocksDB takes to store the rows.
+ */
+final class Batch {
+    private static final int NONE = -1;
 
-    private final View base;
-    private final List<Gap> gaps = new ArrayList<>();
-    private final Map<Space, NavigableMap<byte[], Optional<byte[]>>> changes = new EnumMap<>(Space.class);
+    private final List<Change> changes = new ArrayList<>();
 
-    Batch(View base) {
-        this.base = base;
-        for (Space space : Space.values()) {
-            changes.put(space, new TreeMap<>(Arrays::compareUnsigned));
-        }
-    }
+    /** The indexes of the changes that delete ranges. */
+    private final List<Integer> rangeDeletions = new ArrayList<>();
+
+    /** Each change's abbreviated key, so that a scan passes over most changes without loading them. */
+    private long[] abbreviations = new long[64];
+
+    /** A hash table, never over half full, that holds one more than the index of each key's last change. */
+    private int[] slots = new int[2 * abbreviations.length];
 
     void put(Space space, byte[] key, byte[] value) {
-        changes(space).put(key, Optional.of(value));
+        add(new Change(space, key, value, null));
     }
 
     void delete(Space space, byte[] key) {
-        changes(space).put(key, Optional.empty());
+        add(new Change(space, key, null, null));
     }
 
     void deleteRange(Space space, byte[] from, byte[] to) {
-        if (ordered(from, to)) {
-            changes(space).subMap(from, to).clear();
-            gaps.add(new Gap(space, from, to));
+        if (Arrays.compareUnsigned(from, to) < 0) {
+            rangeDeletions.add(changes.size());
+            add(new Change(space, from, null, to));
         }
     }
 
-    /** To be written before the {@link #changes}. */
-    List<Gap> gaps() {
-        return gaps;
+    List<Change> changes() {
+        return changes;
     }
 
-    /** New values by key. An empty one is a deletion. */
-    NavigableMap<byte[], Optional<byte[]>> changes(Space space) {
-        return Objects.requireNonNull(changes.get(space));
+    boolean deletesRanges() {
+        return !rangeDeletions.isEmpty();
     }
 
-    @Override
-    public byte @Nullable [] get(Space space, byte[] key) {
-        return get(space, key, base);
+    /** The state as it is after this batch, which may still grow. */
+    View over(View base) {
+        return new Layers(List.of(this), _ -> true, base);
     }
 
-    byte @Nullable [] get(Space space, byte[] key, View below) {
-        Optional<byte[]> changed = changes(space).get(key);
-        if (changed != null) {
-            return changed.orElse(null);
-        }
-        return inGap(space, key) ? null : below.get(space, key);
-    }
-
-    /** Scans the base in stretches, with one of this batch's changes after each. */
-    @Override
-    public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        byte[] next = from;
-        for (var change : slice(changes(space), from, to).entrySet()) {
-            byte[] key = change.getKey();
-            if (!scanBase(space, next, key, visitor)
-                    || !change.getValue().map(value -> visitor.test(key, value)).orElse(true)) {
-                return;
+    /** The last change that covers a key, or null if the batch leaves it alone. */
+    @Nullable
+    Change changeOf(Space space, byte[] key, long hash) {
+        int last = slots[slotOf(space, key, hash)] - 1;
+        for (int i = rangeDeletions.size() - 1; i >= 0 && rangeDeletions.get(i) > last; i--) {
+            if (changes.get(rangeDeletions.get(i)).covers(space, key)) {
+                last = rangeDeletions.get(i);
             }
-            next = Arrays.copyOf(key, key.length + 1);
         }
-        scanBase(space, next, to, visitor);
+        return last == NONE ? null : changes.get(last);
     }
 
-    /** The part of a map in {@code [from, to)}. */
-    static <V> Map<byte[], V> slice(NavigableMap<byte[], V> map, byte[] from, byte @Nullable [] to) {
-        if (to == null) {
-            return map.tailMap(from);
+    /** Visits, in the order in which they were made, the changes that touch {@code [from, to)}. */
+    void forEachIn(Space space, byte[] from, byte @Nullable [] to, Consumer<Change> visitor) {
+        // A deleted range that begins before the scan's may reach into it.
+        long least = deletesRanges() ? Long.MIN_VALUE : Keys.abbreviate(from);
+        long most = Keys.greatestAbbreviationBefore(to);
+        for (int i = 0, size = changes.size(); i < size; i++) {
+            if (abbreviations[i] >= least && abbreviations[i] <= most) {
+                Change change = changes.get(i);
+                boolean reachesIn = change.end != null && change.covers(space, from);
+                if (reachesIn || (change.space == space && Keys.within(change.key, from, to))) {
+                    visitor.accept(change);
+                }
+            }
         }
-        return map.subMap(from, ordered(from, to) ? to : from);
     }
 
-    /** Returns whether the visitor wants more. */
-    private boolean scanBase(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        boolean[] more = {true};
-        base.scan(space, from, to, (key, value) -> {
-            more[0] = inGap(space, key) || visitor.test(key, value);
-            return more[0];
-        });
-        return more[0];
+    private void add(Change change) {
+        if (changes.size() == abbreviations.length) {
+            abbreviations = Arrays.copyOf(abbreviations, 2 * abbreviations.length);
+            slots = new int[2 * abbreviations.length];
+            for (int i = 0; i < changes.size(); i++) {
+                enterInSlots(i);
+            }
+        }
+        abbreviations[changes.size()] = change.abbreviation;
+        changes.add(change);
+        enterInSlots(changes.size() - 1);
     }
 
-    private boolean inGap(Space space, byte[] key) {
-        return !gaps.isEmpty() && gaps.stream().anyMatch(gap -> gap.covers(space, key));
+    private void enterInSlots(int index) {
+        Change change = changes.get(index);
+        if (change.end == null) {
+            slots[slotOf(change.space, change.key, change.hash)] = index + 1;
+        }
     }
 
-    private static boolean ordered(byte[] first, byte[] second) {
-        return Arrays.compareUnsigned(first, second) < 0;
+    /** The key's slot, or the empty one that it would take. */
+    private int slotOf(Space space, byte[] key, long hash) {
+        for (int slot = (int) (hash >>> Integer.SIZE) & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
+            Change there = slots[slot] == 0 ? null : changes.get(slots[slot] - 1);
+            if (there == null || (there.hash == hash && there.covers(space, key))) {
+                return slot;
+            }
+        }
     }
 }

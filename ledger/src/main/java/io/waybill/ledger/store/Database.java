@@ -37,6 +37,7 @@ final class Database implements Backend, AutoCloseable {
     private final Path directory;
     private final RocksDB db;
     private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
+    private final int[] familyIds;
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final Reader newest = new Reader(new ReadOptions());
     private volatile boolean scansCancelled;
@@ -44,6 +45,7 @@ final class Database implements Backend, AutoCloseable {
     private Database(Path directory, RocksDB db, List<ColumnFamilyHandle> handles) {
         this.directory = directory;
         this.db = db;
+        this.familyIds = handles.stream().mapToInt(ColumnFamilyHandle::getID).toArray();
         var handle = handles.iterator();
         for (Space space : Space.values()) {
             families.put(space, handle.next());
@@ -81,51 +83,28 @@ final class Database implements Backend, AutoCloseable {
 
     @Override
     public void write(Batch batch) {
-        write(encode(batch));
+        write(batch.changes());
     }
 
-    /** Closes the batch too. */
-    void write(WriteBatch encoded) {
-        try (encoded) {
+    /** Stores all of the changes or none. */
+    void write(List<Change> changes) {
+        List<Change> compacted = WriteBatches.compact(changes);
+        try (WriteBatch encoded = WriteBatches.encode(compacted, space -> familyIds[space.ordinal()])) {
             db.write(unlogged, encoded);
         } catch (RocksDBException e) {
             throw Disk.failure(directory, e);
         }
     }
 
-    WriteBatch encode(Batch batch) {
-        WriteBatch out = new WriteBatch();
-        try {
-            for (Batch.Gap gap : batch.gaps()) {
-                out.deleteRange(family(gap.space()), gap.from(), gap.to());
-            }
-            for (Space space : Space.values()) {
-                for (var change : batch.changes(space).entrySet()) {
-                    if (change.getValue().isEmpty()) {
-                        out.delete(family(space), change.getKey());
-                    } else {
-                        out.put(
-                                family(space),
-                                change.getKey(),
-                                change.getValue().get());
-                    }
-                }
-            }
-            return out;
-        } catch (RocksDBException e) {
-            out.close();
-            throw Disk.failure(directory, e);
+    @Override
+    public <T> T frozen(Function<View, T> reader) {
+        try (Frozen snapshot = freeze()) {
+            return reader.apply(snapshot.view());
         }
     }
 
-    @Override
-    public <T> T frozen(Function<View, T> reader) {
-        Snapshot snapshot = db.getSnapshot();
-        try (ReadOptions options = new ReadOptions().setSnapshot(snapshot)) {
-            return reader.apply(new Reader(options));
-        } finally {
-            db.releaseSnapshot(snapshot);
-        }
+    Frozen freeze() {
+        return new Frozen();
     }
 
     @Override
@@ -201,6 +180,22 @@ final class Database implements Backend, AutoCloseable {
 
     private void run(Disk.Step step) {
         Disk.run(directory, step);
+    }
+
+    /** The content at one moment. */
+    final class Frozen implements AutoCloseable {
+        private final Snapshot snapshot = db.getSnapshot();
+        private final ReadOptions options = new ReadOptions().setSnapshot(snapshot);
+
+        View view() {
+            return new Reader(options);
+        }
+
+        @Override
+        public void close() {
+            options.close();
+            db.releaseSnapshot(snapshot);
+        }
     }
 
     private final class Reader implements View {

@@ -4,13 +4,13 @@ import io.waybill.ledger.UnavailableException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.WriteBatch;
 
 /**
  * A {@link Database} that can be replaced or closed while other threads use it.
@@ -84,15 +84,13 @@ final class DiskBackend implements Backend {
 
     @Override
     public void write(Batch batch) {
-        prepare(batch).run();
+        write(batch.changes());
     }
 
-    @Override
-    public Runnable prepare(Batch batch) {
-        WriteBatch encoded = with(open -> open.encode(batch));
-        return () -> use(open -> {
-            open.write(encoded);
-            rows.update(batch);
+    void write(List<Change> changes) {
+        use(open -> {
+            open.write(changes);
+            rows.update(changes);
         });
     }
 

@@ -46,8 +46,8 @@ final class KeyRecords {
     }
 
     /** Gives an unknown key a record that has stopped answering, so that it is refused for good. */
-    static void expire(Batch batch, UUID key) {
-        if (stored(batch, key, mintedAt(key) + LATE) == null) {
+    static void expire(View view, Batch batch, UUID key) {
+        if (stored(view, key, mintedAt(key) + LATE) == null) {
             add(batch, new Claim(key, 0, new byte[0]), 0);
         }
     }

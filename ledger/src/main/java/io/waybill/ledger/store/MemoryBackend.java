@@ -20,8 +20,8 @@ final class MemoryBackend implements Backend {
 
     @Override
     public synchronized void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        for (var row : Batch.slice(map(space), from, to).entrySet()) {
-            if (!visitor.test(row.getKey(), row.getValue())) {
+        for (var row : map(space).tailMap(from).entrySet()) {
+            if (!Keys.within(row.getKey(), from, to) || !visitor.test(row.getKey(), row.getValue())) {
                 return;
             }
         }
@@ -29,10 +29,12 @@ final class MemoryBackend implements Backend {
 
     @Override
     public synchronized void write(Batch batch) {
-        batch.gaps()
-                .forEach(gap -> map(gap.space()).subMap(gap.from(), gap.to()).clear());
-        for (Space space : Space.values()) {
-            batch.changes(space).forEach((key, value) -> map(space).compute(key, (_, _) -> value.orElse(null)));
+        for (Change change : batch.changes()) {
+            if (change.end != null) {
+                map(change.space).subMap(change.key, change.end).clear();
+            } else {
+                map(change.space).compute(change.key, (_, _) -> change.value);
+            }
         }
     }
 

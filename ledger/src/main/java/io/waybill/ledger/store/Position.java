@@ -72,7 +72,7 @@ record Position(long index, long timeMillis, long restoredAtMillis, long lostKey
 
     /** Puts the position on disk in this release's format. */
     static void raiseFormat(Database database) {
-        Batch batch = new Batch(database);
+        Batch batch = new Batch();
         of(database).writeTo(batch);
         database.write(batch);
         database.flush();

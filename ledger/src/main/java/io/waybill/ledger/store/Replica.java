@@ -50,10 +50,11 @@ public sealed class Replica permits Store {
      * @return a verdict for each entry, or null for one that this replica had applied before the call
      */
     public synchronized List<@Nullable Verdict> apply(List<Entry> entries) {
-        ReadAhead stored = new ReadAhead(backend);
+        View stored = entries.size() < PARALLEL_FROM ? backend : new ReadAhead(backend);
         Iterator<Command> commands = decode(entries, stored).iterator();
         List<@Nullable Verdict> verdicts = new ArrayList<>(entries.size());
-        Batch batch = new Batch(stored);
+        Batch batch = new Batch();
+        View state = batch.over(stored);
         Position at = position;
         for (Entry entry : entries) {
             Command command = commands.next();
@@ -61,7 +62,7 @@ public sealed class Replica permits Store {
                 verdicts.add(null);
             } else {
                 at = at.after(entry);
-                verdicts.add(decide(command, batch, at));
+                verdicts.add(decide(command, state, batch, at));
             }
         }
         at.writeTo(batch);
@@ -133,7 +134,7 @@ public sealed class Replica permits Store {
     }
 
     /** A large batch is decoded on many threads, which also fetch what deciding it is going to read. */
-    private List<Command> decode(List<Entry> entries, ReadAhead stored) {
+    private List<Command> decode(List<Entry> entries, View stored) {
         if (entries.size() < PARALLEL_FROM) {
             return entries.stream().map(Entry::decode).toList();
         }
@@ -150,13 +151,13 @@ public sealed class Replica permits Store {
                 .toList();
     }
 
-    private static Verdict decide(Command command, Batch batch, Position at) {
+    private static Verdict decide(Command command, View state, Batch batch, Position at) {
         Claim claim = command.claim();
-        Verdict byKey = claim == null ? null : KeyRecords.judge(batch, claim.key(), at);
+        Verdict byKey = claim == null ? null : KeyRecords.judge(state, claim.key(), at);
         if (byKey != null) {
             return byKey;
         }
-        Rows rows = new RowsOf(batch, at::timeMillis);
+        Rows rows = new RowsOf(state, at::timeMillis);
         for (Condition condition : command.conditions()) {
             if (!condition.holds(rows)) {
                 return new Verdict.Stale();

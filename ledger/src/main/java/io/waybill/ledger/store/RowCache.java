@@ -3,6 +3,7 @@ package io.waybill.ledger.store;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,6 @@ final class RowCache {
     private static final long MAX_BYTES =
             Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
     private static final int BYTES_PER_ENTRY = 160;
-    /** A batch this large means that the writing thread is behind, and worth helping. */
-    private static final int MANY_ROWS = 1000;
 
     private volatile Cache<ByteBuffer, byte[]> rows = empty();
 
@@ -33,14 +32,14 @@ final class RowCache {
     }
 
     /** Follows a batch that has just been stored. */
-    void update(Batch batch) {
-        if (!batch.gaps().isEmpty()) {
-            clear();
-            return;
+    void update(List<Change> changes) {
+        for (Change change : changes) {
+            if (change.end != null) {
+                clear();
+            } else if (change.space == Space.ROWS) {
+                correct(change.key, change.value);
+            }
         }
-        var changes = batch.changes(Space.ROWS).entrySet();
-        (changes.size() < MANY_ROWS ? changes.stream() : changes.parallelStream())
-                .forEach(change -> correct(change.getKey(), change.getValue().orElse(null)));
     }
 
     private void correct(byte[] key, byte @Nullable [] value) {

@@ -46,9 +46,10 @@ public final class Store extends Replica implements AutoCloseable {
     /** Has a restored store, before its log begins, refuse these unknown keys and all that are minted before a time. */
     public synchronized void expire(Collection<UUID> keys, long untilMillis) {
         checkState(appliedIndex() == 0, "Only the log may change a store once it has begun");
+        writes.drain();
         disk.use(database -> {
-            Batch batch = new Batch(database);
-            keys.forEach(key -> KeyRecords.expire(batch, key));
+            Batch batch = new Batch();
+            keys.forEach(key -> KeyRecords.expire(database, batch, key));
             Position.of(database).losingKeysUntil(untilMillis).writeTo(batch);
             database.write(batch);
         });
@@ -58,7 +59,7 @@ public final class Store extends Replica implements AutoCloseable {
     void restore(Path backup) {
         disk.replace(backup, false, copy -> {
             copy.verifyChecksums();
-            Batch batch = new Batch(copy);
+            Batch batch = new Batch();
             Position.restoredFrom(copy).writeTo(batch);
             copy.write(batch);
             copy.flush();

@@ -96,7 +96,7 @@ class BackupsTest {
         Path old = root.resolve("old");
         try (Database database = Database.open(root.resolve("old store"), false)) {
             for (byte index = 1; index <= 3; index++) {
-                Batch batch = new Batch(database);
+                Batch batch = new Batch();
                 batch.put(Space.ROWS, new byte[] {index}, new byte[100]);
                 batch.put(
                         Space.POSITION,

@@ -10,7 +10,7 @@ public final class EarlierFormat {
         try (Database database = Database.open(store.resolve("current"), false)) {
             byte[] position = database.get(Space.POSITION, Position.KEY);
             position[0] = Position.FORMAT - 1;
-            Batch batch = new Batch(database);
+            Batch batch = new Batch();
             batch.put(Space.POSITION, Position.KEY, position);
             database.write(batch);
             database.flush();

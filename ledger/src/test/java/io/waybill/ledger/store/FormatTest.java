@@ -57,7 +57,7 @@ class FormatTest {
     private static void writeFormat(int format, Path store) {
         Store.open(store).close();
         try (Database database = Database.open(store.resolve("current"), false)) {
-            Batch batch = new Batch(database);
+            Batch batch = new Batch();
             batch.put(
                     Space.POSITION,
                     Position.KEY,

@@ -18,7 +18,7 @@ class RowCacheTest {
         DiskBackend disk = new DiskBackend(directory);
         try {
             for (byte[] value : List.of(new byte[] {1}, new byte[] {2})) {
-                Batch batch = new Batch(disk);
+                Batch batch = new Batch();
                 keys.forEach(key -> batch.put(Space.ROWS, key, value));
                 disk.write(batch);
 

@@ -183,7 +183,7 @@ class StoreTest {
     void refusesAnotherFormat() {
         open("a").close();
         try (Database database = Database.open(directory.resolve("a/current"), false)) {
-            Batch batch = new Batch(database);
+            Batch batch = new Batch();
             batch.put(Space.POSITION, Position.KEY, new byte[] {Position.FORMAT + 1});
             database.write(batch);
         }
