@@ -12,8 +12,11 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
@@ -34,6 +38,12 @@ import org.rocksdb.WriteOptions;
 
 /** One open RocksDB directory, with a column family for each space. It must not be used once it is closed. */
 final class Database implements Backend, AutoCloseable {
+    /** It uses only the heap, so it may be asked while the database closes. */
+    final ReadCache cache = new ReadCache();
+
+    /** Counts the gets and scans that have reached RocksDB. */
+    final LongAdder reads = new LongAdder();
+
     private final Path directory;
     private final RocksDB db;
     private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
@@ -64,6 +74,7 @@ final class Database implements Backend, AutoCloseable {
         Database database = new Database(directory, db, handles);
         try {
             Position.of(database); // refuses another format
+            Tuning.FILTER_BYTES.forEach(database::startFiltering);
             return database;
         } catch (RuntimeException e) {
             database.close();
@@ -94,6 +105,7 @@ final class Database implements Backend, AutoCloseable {
         } catch (RocksDBException e) {
             throw Disk.failure(directory, e);
         }
+        cache.update(compacted);
     }
 
     @Override
@@ -117,6 +129,7 @@ final class Database implements Backend, AutoCloseable {
     @Override
     public void discard(Space space, byte[] before) {
         run(() -> db.deleteFilesInRanges(family(space), List.of(START, before), false));
+        cache.discard(space, before);
     }
 
     void flush() {
@@ -131,11 +144,12 @@ final class Database implements Backend, AutoCloseable {
         }
     }
 
-    /** Hard-links sorted files in. */
-    void ingest(Space space, List<Path> files) {
+    /** Hard-links sorted files of key records in. */
+    void ingestKeys(List<Path> files) {
+        cache.stopFiltering(Space.KEYS);
         try (IngestExternalFileOptions linking = new IngestExternalFileOptions().setMoveFiles(true)) {
             run(() -> db.ingestExternalFile(
-                    family(space), files.stream().map(Path::toString).toList(), linking));
+                    family(Space.KEYS), files.stream().map(Path::toString).toList(), linking));
         }
     }
 
@@ -167,6 +181,16 @@ final class Database implements Backend, AutoCloseable {
         db.close();
         unlogged.close();
         newest.options.close();
+    }
+
+    /** A database that has just opened has all its keys in files, whose bounds are known without reading a block. */
+    private void startFiltering(Space space, long budgetBytes) {
+        NavigableSet<byte[]> bounds = new TreeSet<>(Arrays::compareUnsigned);
+        for (LevelMetaData level : db.getColumnFamilyMetaData(family(space)).levels()) {
+            level.files().forEach(file -> bounds.addAll(List.of(file.smallestKey(), file.largestKey())));
+        }
+        byte[] first = bounds.isEmpty() ? null : bounds.first();
+        cache.startFiltering(space, new PeriodFilters(budgetBytes, first, bounds.pollLast()));
     }
 
     private ColumnFamilyHandle family(Space space) {
@@ -207,6 +231,7 @@ final class Database implements Backend, AutoCloseable {
 
         @Override
         public byte @Nullable [] get(Space space, byte[] key) {
+            reads.increment();
             try {
                 return db.get(family(space), options, key);
             } catch (RocksDBException e) {
@@ -219,6 +244,7 @@ final class Database implements Backend, AutoCloseable {
             if (to != null && Arrays.compareUnsigned(from, to) >= 0) {
                 return;
             }
+            reads.increment();
             // A scan to the end of a space reads everything once, and would only flush the cache.
             try (Slice end = to == null ? null : new Slice(to);
                     ReadOptions bounded = new ReadOptions(options).setFillCache(end != null);

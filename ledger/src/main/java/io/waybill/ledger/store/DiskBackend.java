@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class DiskBackend implements Backend {
     private final Path directory;
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
-    private final RowCache rows = new RowCache();
+    private final View uncached = new Uncached();
     private volatile @Nullable Database database;
 
     volatile Consumer<DamageException> onDamage = _ -> {};
@@ -74,12 +74,13 @@ final class DiskBackend implements Backend {
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-        return with(open -> space == Space.ROWS ? rows.get(key, open) : open.get(space, key));
+        Database open = database;
+        return open == null ? uncached.get(space, key) : open.cache.get(space, key, uncached);
     }
 
     @Override
     public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        use(open -> open.scan(space, from, to, visitor));
+        uncached.scan(space, from, to, visitor);
     }
 
     @Override
@@ -88,10 +89,7 @@ final class DiskBackend implements Backend {
     }
 
     void write(List<Change> changes) {
-        use(open -> {
-            open.write(changes);
-            rows.update(changes);
-        });
+        use(open -> open.write(changes));
     }
 
     @Override
@@ -117,7 +115,6 @@ final class DiskBackend implements Backend {
             Disk.delete(current);
             Disk.rename(next, current);
         }
-        rows.clear();
         database = Database.open(current, false);
         Disk.delete(directory.resolve("staging"));
     }
@@ -135,6 +132,19 @@ final class DiskBackend implements Backend {
             Disk.run(directory, step);
         } finally {
             lock.writeLock().unlock();
+        }
+    }
+
+    /** Reads RocksDB, after waiting for a replacement that is under way. What the cache answers takes no lock here. */
+    private final class Uncached implements View {
+        @Override
+        public byte @Nullable [] get(Space space, byte[] key) {
+            return with(open -> open.get(space, key));
+        }
+
+        @Override
+        public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
+            use(open -> open.scan(space, from, to, visitor));
         }
     }
 }

@@ -1,65 +1,112 @@
 package io.waybill.ledger.store;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import java.nio.ByteBuffer;
-import java.util.List;
+import java.util.Arrays;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The small rows that are read most. Every request and every condition reads a name and a table's head, and RocksDB
- * takes over ten microseconds to find one while it is busy flushing.
+ * The small rows that were read lately, present or absent, and the tiny ones that were written. Every request and
+ * condition reads a few, and RocksDB takes over ten microseconds for each. Any thread may read. The writer reports each
+ * change after storing it, and from then on the cache never answers with an earlier value.
  */
 final class RowCache {
-    private static final int MAX_VALUE_BYTES = 320;
-    private static final long MAX_BYTES =
-            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
-    private static final int BYTES_PER_ENTRY = 160;
+    /** A commit reads the tiny rows that the one before it wrote, so those are kept without having been read. */
+    private static final int MAX_UNREAD_VALUE_BYTES = 64;
 
-    private volatile Cache<ByteBuffer, byte[]> rows = empty();
+    private static final int SHARDS = 64;
+    private static final int FIRST_RING_BYTES = 4 * RowRing.MAX_ROW_BYTES;
 
-    byte @Nullable [] get(byte[] key, View stored) {
-        Cache<ByteBuffer, byte[]> cache = rows;
-        byte[][] found = {cache.getIfPresent(ByteBuffer.wrap(key))};
-        if (found[0] == null) {
-            // Reading inside compute makes a write of the same row wait, and then correct what was read.
-            cache.asMap().compute(ByteBuffer.wrap(key), (_, _) -> {
-                found[0] = stored.get(Space.ROWS, key);
-                return ifSmall(found[0]);
-            });
-        }
-        return found[0];
+    private final Shard[] shards = new Shard[SHARDS];
+    private final int maxRingBytes;
+
+    /** Starts at half a megabyte, and grows with use to about this size. */
+    RowCache(long maxBytes) {
+        maxRingBytes = Math.toIntExact(maxBytes * 8 / 9 / SHARDS); // A ring's index adds an eighth.
+        Arrays.setAll(shards, _ -> new Shard());
     }
 
-    /** Follows a batch that has just been stored. */
-    void update(List<Change> changes) {
-        for (Change change : changes) {
-            if (change.end != null) {
-                clear();
-            } else if (change.space == Space.ROWS) {
-                correct(change.key, change.value);
+    byte @Nullable [] get(byte[] key, Function<byte[], byte @Nullable []> stored) {
+        long hash = Keys.hash(key);
+        return shardOf(hash).get(hash, key, stored);
+    }
+
+    /** Takes the value that a row has just been given, or null if it was deleted. */
+    void update(long hash, byte[] key, byte @Nullable [] value) {
+        shardOf(hash).update(hash, key, value);
+    }
+
+    void clear() {
+        for (Shard shard : shards) {
+            shard.clear();
+        }
+    }
+
+    private Shard shardOf(long hash) {
+        return shards[(int) (hash >>> 46) & (SHARDS - 1)];
+    }
+
+    private final class Shard {
+        /** This is no monitor, because with compact headers each use of a once contended one searches the JVM's table. */
+        private final Lock lock = new ReentrantLock();
+
+        private RowRing ring = new RowRing(FIRST_RING_BYTES);
+        private long updates;
+
+        byte @Nullable [] get(long hash, byte[] key, Function<byte[], byte @Nullable []> stored) {
+            long updatesBefore;
+            lock.lock();
+            try {
+                int slot = ring.find(hash, key);
+                if (slot != RowRing.NOT_FOUND) {
+                    return ring.read(slot, hash, key);
+                }
+                updatesBefore = updates;
+            } finally {
+                lock.unlock();
+            }
+            byte[] value = stored.apply(key);
+            lock.lock();
+            try {
+                // An update that is still to come will correct this value, but one that came during the read would not.
+                if (updates == updatesBefore) {
+                    put(ring.find(hash, key), hash, key, value);
+                }
+            } finally {
+                lock.unlock();
+            }
+            return value;
+        }
+
+        void update(long hash, byte[] key, byte @Nullable [] value) {
+            lock.lock();
+            try {
+                updates++;
+                int slot = ring.find(hash, key);
+                if (slot != RowRing.NOT_FOUND || (value != null && value.length <= MAX_UNREAD_VALUE_BYTES)) {
+                    put(slot, hash, key, value);
+                }
+            } finally {
+                lock.unlock();
             }
         }
-    }
 
-    private void correct(byte[] key, byte @Nullable [] value) {
-        rows.asMap().compute(ByteBuffer.wrap(key), (_, old) -> old == null ? null : ifSmall(value));
-    }
+        void clear() {
+            lock.lock();
+            try {
+                updates++;
+                ring = new RowRing(FIRST_RING_BYTES);
+            } finally {
+                lock.unlock();
+            }
+        }
 
-    /** Starts a new cache, so that a read which is under way cannot put an old value in it. */
-    void clear() {
-        rows = empty();
-    }
-
-    private static byte @Nullable [] ifSmall(byte @Nullable [] value) {
-        return value != null && value.length <= MAX_VALUE_BYTES ? value : null;
-    }
-
-    private static Cache<ByteBuffer, byte[]> empty() {
-        return Caffeine.newBuilder()
-                .executor(Runnable::run)
-                .maximumWeight(MAX_BYTES)
-                .weigher((ByteBuffer key, byte[] value) -> BYTES_PER_ENTRY + key.capacity() + value.length)
-                .build();
+        private void put(int oldSlot, long hash, byte[] key, byte @Nullable [] value) {
+            ring.put(oldSlot, hash, key, value);
+            if (ring.capacity() < maxRingBytes && ring.isHalfUsed()) {
+                ring = ring.resized(Math.min(maxRingBytes, 4 * ring.capacity()));
+            }
+        }
     }
 }

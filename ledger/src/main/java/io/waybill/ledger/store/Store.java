@@ -15,8 +15,13 @@ import java.util.function.Consumer;
  * which the node must halt.
  */
 public final class Store extends Replica implements AutoCloseable {
-    /** Estimates, which include what has expired but is not yet erased. Bytes are on disk unless they say otherwise. */
-    public record Stats(long keys, long keyBytes, long keyMemoryBytes, long notes, long noteBytes, long rowBytes) {}
+    /**
+     * Estimates, which include what has expired but is not yet erased. Bytes are on disk unless they say otherwise.
+     *
+     * @param reads the gets and scans that reached RocksDB, since the content was last opened or replaced
+     */
+    public record Stats(
+            long keys, long keyBytes, long keyMemoryBytes, long notes, long noteBytes, long rowBytes, long reads) {}
 
     private final DiskBackend disk;
     private final WriteBehind writes;
@@ -96,11 +101,12 @@ public final class Store extends Replica implements AutoCloseable {
                         + database.property("block-cache-usage", Space.KEYS),
                 database.property("estimate-num-keys", Space.NOTES),
                 database.property("live-sst-files-size", Space.NOTES),
-                database.property("live-sst-files-size", Space.ROWS)));
+                database.property("live-sst-files-size", Space.ROWS),
+                database.reads.sum()));
     }
 
     void ingestKeys(List<Path> files) {
-        disk.use(database -> database.ingest(Space.KEYS, files));
+        disk.use(database -> database.ingestKeys(files));
     }
 
     @Override

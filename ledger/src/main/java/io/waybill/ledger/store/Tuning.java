@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import java.util.Map;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -10,13 +11,21 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.IndexType;
 import org.rocksdb.LRUCache;
 
-/** RocksDB's settings. They and the caches are native objects that live as long as the process. */
+/** The sizes of the store's caches, and RocksDB's settings, which are native objects that live as long as the process. */
 final class Tuning {
     static {
         NativeLibrary.load();
     }
 
     private static final long MIB = 1 << 20;
+    private static final long HEAP = Runtime.getRuntime().maxMemory();
+
+    /** This and the filters share a sixteenth of the heap. */
+    static final long ROW_CACHE_BYTES = Math.min(256 * MIB, HEAP / 64);
+
+    /** At 4,000 commits a second, the upper limits hold the key records of 40 minutes and all notes. */
+    static final Map<Space, Long> FILTER_BYTES =
+            Map.of(Space.KEYS, Math.min(16 * MIB, HEAP / 256), Space.NOTES, Math.min(768 * MIB, HEAP / 24));
 
     /** The Raft log stands in for RocksDB's own, so all spaces must be flushed at one and the same position. */
     static final DBOptions DATABASE = BackgroundWrites.pace(new DBOptions())

@@ -44,20 +44,22 @@ class StoreBenchmark {
             new Driver(store).tickTo(EPOCH);
             if (KEYS > 0) {
                 time(
+                        store,
                         "day-old key",
                         _ -> assertThat(store.record(aged.nth(random.nextLong(KEYS / 24))
                                         .claim()
                                         .key()))
                                 .isNotNull());
                 time(
+                        store,
                         "any old key",
                         _ -> assertThat(store.record(
                                         aged.nth(random.nextLong(KEYS)).claim().key()))
                                 .isNotNull());
             }
             apply(store, 4 * HOUR); // the oldest keys expire meanwhile
-            time("fresh key", _ -> store.record(Driver.key(store.timeMillis(), random)));
-            time("absent note", _ -> store.rows().note(Driver.bytes(17, random)));
+            time(store, "fresh key", _ -> store.record(Driver.key(store.timeMillis(), random)));
+            time(store, "absent note", _ -> store.rows().note(Driver.bytes(17, random)));
             start = System.nanoTime();
             store.checkpoint(directory.resolve("checkpoint"));
             System.out.printf("checkpoint in %.2f s: %s%n", secondsSince(start), store.stats());
@@ -85,7 +87,7 @@ class StoreBenchmark {
                         "hour %d: %.1f hours of keys, %.1f of notes, %s%n",
                         hour + 1, (double) stats.keys() / perHour, (double) stats.notes() / perHour, stats);
             }
-            time("absent note", _ -> store.rows().note(Driver.bytes(17, random)));
+            time(store, "absent note", _ -> store.rows().note(Driver.bytes(17, random)));
         }
     }
 
@@ -102,11 +104,12 @@ class StoreBenchmark {
     void costOfACommit(@TempDir Path directory) {
         try (Store store = Store.open(directory)) {
             apply(store, COMMANDS / 4);
-            time("first row of a table", _ -> {
+            time(store, "first row of a table", _ -> {
                 Packer table = Commits.row(random.nextInt(Commits.TABLES), 's');
                 store.rows().scan(table.pack(), table.packEnd(), (_, _) -> false);
             });
             time(
+                    store,
                     "absent note",
                     _ -> store.rows()
                             .note(Commits.row(random.nextInt(Commits.TABLES), 'f')
@@ -141,14 +144,18 @@ class StoreBenchmark {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 
-    private static void time(String name, LongConsumer lookup) {
+    private static void time(Store store, String name, LongConsumer lookup) {
         long[] nanos = new long[100_000];
+        long reads = store.stats().reads();
         for (int i = 0; i < nanos.length; i++) {
             long start = System.nanoTime();
             lookup.accept(i);
             nanos[i] = System.nanoTime() - start;
         }
-        report(name, nanos);
+        report(
+                "%s, %.3f reads of RocksDB each"
+                        .formatted(name, (store.stats().reads() - reads) / (double) nanos.length),
+                nanos);
     }
 
     private static void report(String name, long[] nanos) {
