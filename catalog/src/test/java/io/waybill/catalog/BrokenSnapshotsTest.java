@@ -87,6 +87,18 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
+    void aSinkKeepsNoBrokenSnapshotThatWasRolledBack() {
+        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        Snapshot abandoned = append(Map.of());
+        table.manageSnapshots().rollbackTo(last.snapshotId()).commit();
+        catalog.io.deleteFile(abandoned.manifestListLocation());
+
+        bringBack("undrop");
+
+        assertThat(table.snapshots()).containsExactly(last);
+    }
+
+    @Test
     void aTagKeepsItsHistoryBehindABrokenSnapshot() {
         Snapshot first = append(Map.of());
         Snapshot tagged = append(Map.of());

@@ -8,7 +8,6 @@ import io.waybill.protocol.Problem;
 import java.time.Duration;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The shortest stories of what random runs found, since a seed replays only on one commit. The usual checks judge each step. */
 class FoundBugsTest {
@@ -58,9 +57,6 @@ class FoundBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Every broken snapshot after a sink's last commit stays, though the sink needs only its branch's",
-            withExceptions = Promise.Broken.class)
     void aBrokenSnapshotThatNoBranchHasGoesThoughASinkCommittedBeforeIt() {
         Simulation.direct(identity(), script -> {
             script.make(script.plan(Kind.FLINK, 1), "main");

@@ -37,6 +37,9 @@ public final class BrokenSnapshots implements Change {
 
     private final Set<Long> broken = new HashSet<>();
 
+    /** The broken ones that are no older than a sink's last commit, and so stay if a ref reaches them. */
+    private final Set<Long> sinksMayNeed = new HashSet<>();
+
     private record Link(
             long id, @Nullable Long parentId, @Nullable Long sourceId) {
         static Link of(SnapshotInfo snapshot) {
@@ -63,7 +66,9 @@ public final class BrokenSnapshots implements Change {
                 found.add(snapshot.id());
             }
         });
-        broken.addAll(found.subList(0, foundBeforeLastCommit.values().stream().reduce(found.size(), Math::min)));
+        broken.addAll(found);
+        int free = foundBeforeLastCommit.values().stream().reduce(found.size(), Math::min);
+        sinksMayNeed.addAll(found.subList(free, found.size()));
     }
 
     public boolean isEmpty() {
@@ -83,7 +88,8 @@ public final class BrokenSnapshots implements Change {
         Set<Long> cutOff = new HashSet<>();
         List<Long> going = new ArrayList<>();
         for (Link snapshot : history) {
-            if (named.contains(snapshot.id) || (reached.contains(snapshot.id) && !broken.contains(snapshot.id))) {
+            boolean mayStay = !broken.contains(snapshot.id) || sinksMayNeed.contains(snapshot.id);
+            if (named.contains(snapshot.id) || (reached.contains(snapshot.id) && mayStay)) {
                 snapshot.addTargetsTo(reached);
             } else if (broken.contains(snapshot.id) || cutOff.contains(snapshot.id)) {
                 snapshot.addTargetsTo(cutOff);
