@@ -41,7 +41,8 @@ final class Client {
         tables = new Tables(world, session);
         disturbances = List.of(
                 loaded(tables::moveBranch),
-                loaded(tables::moveBranch),
+                loaded(tables::undoLast),
+                loaded(tables::undoLast),
                 loaded(tables::expire),
                 loaded(tables::expire),
                 writing(planner::pickAny),

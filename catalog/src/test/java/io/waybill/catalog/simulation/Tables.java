@@ -54,6 +54,14 @@ final class Tables {
         }
     }
 
+    /** Rolls main back by one snapshot, which may be half of a run. */
+    void undoLast(Version base) {
+        Long parentId = base.head("main") == null ? null : base.head("main").parentId();
+        if (parentId != null && base.metadata().snapshot(parentId) != null) {
+            setRef(base, "main", SnapshotRef.branchBuilder(parentId).build());
+        }
+    }
+
     void removeBranch(Version base) {
         if (base.hasBranch("side")) {
             setRef(base, "side", null);
