@@ -88,7 +88,7 @@ run has three bursts. That is a guess at the cause. Whoever replaces the deleter
 | A register went by a sink's last checkpoint and not its highest, so a higher one landed twice | 1 of those 210 | Fixed |
 | The loser of two undrops was told that nothing had been dropped | 1 of 400 | Fixed |
 | A rolled-back run gets "cannot tell" once part of a later run has expired | 2 of 320 | Made the rule |
-| A broken snapshot that no branch has stays if a sink committed before it, and loads name its missing file | 1 of 400 | Open, in `FoundBugsTest`. Until then the simulated engine spares tables with a sink's commit |
+| A broken snapshot that no branch has stays if a sink committed before it, and loads name its missing file | 1 of 400 | Fixed. The simulated engine still spares tables with a sink's commit, since the chain back to that stays by rule |
 
 ### Where the model was wrong
 
@@ -100,3 +100,6 @@ run has three bursts. That is a guess at the cause. Whoever replaces the deleter
 - Adding a compaction's output again after a rollback doubles rows on any catalog, so jobs add again only original files.
 - One real timer, in the old search of restored tables, made 1 seed in 600 fail to replay on a loaded machine.
 - One more second between bursts pushed the gap of "just under a day" past the day, and the planted early expiry went unseen for 500 seeds.
+
+**Unexplained:** one batch of 250 seeds with `RUNS,REFS`, on a 2 GB heap and a build between two commits, never ended. It used 20 minutes of CPU, and
+gave no thread dump. It may have been a loop or a full heap. A later batch of 400 such seeds ended.
