@@ -133,6 +133,23 @@ class LostRowsTest extends OnOneTable {
         assertHolds(table, olderDataStays ? List.of(files.get(0), files.get(2)) : List.of(files.get(2)));
     }
 
+    @Test
+    void anOverstatedSequenceNumberDoesNotMakeADeleteFileObsolete() {
+        DataFile data = file(table);
+        land(Prepared.append(table, data));
+        table.newRowDelta().addDeletes(equalityDelete()).commit();
+        Prepared regrouping =
+                Prepared.of(table, t -> t.rewriteManifests().clusterBy(_ -> 0).commit());
+        AvroEdits.edit(catalog.io, regrouping.snapshot().manifestListLocation(), list -> {
+            list.removeIf(manifest -> manifest.get("content").equals(1));
+            list.forEach(manifest -> manifest.put("min_sequence_number", manifest.get("sequence_number")));
+        });
+
+        assertThat(commit(regrouping).status()).isEqualTo(409);
+        table.refresh();
+        assertThat(table.currentSnapshot().deleteManifests(catalog.io)).hasSize(1);
+    }
+
     /** Format version 1 lets a list leave its counts out, which must not pass for an empty table. */
     @ParameterizedTest
     @CsvSource({"true, 200", "false, 409"})

@@ -97,7 +97,7 @@ public record Delta(
             staleFiles = renumbers(snapshot, before, after)
                     || restatesRowIds(snapshot, before, exact ? after : filter(after, FileEntry::hasRowId));
             if (!exact) {
-                StaleLists.requireLossesMeant(snapshot, sentList, created, lost);
+                StaleLists.requireLossesMeant(snapshot, sentList, list, created, lost);
                 if (!isFirst) {
                     StaleLists.requireNoneRevived(snapshot, gained);
                 }

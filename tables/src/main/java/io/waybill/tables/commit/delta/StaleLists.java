@@ -21,9 +21,16 @@ import org.apache.iceberg.SnapshotSummary;
 final class StaleLists {
     private StaleLists() {}
 
-    /** @param lost the parent's live files that the list lacks */
+    /**
+     * @param list the sent list with the counts and least sequence numbers that its manifests do have
+     * @param lost the parent's live files that the list lacks
+     */
     static void requireLossesMeant(
-            SnapshotInfo snapshot, List<Manifest> list, List<Contents> created, List<FileEntry> lost) {
+            SnapshotInfo snapshot,
+            List<Manifest> sentList,
+            List<Manifest> list,
+            List<Contents> created,
+            List<FileEntry> lost) {
         // Paimon leaves the snapshot that added a file in the entry that deletes it.
         List<FileEntry> deleted = created.stream()
                 .filter(it -> it.manifest().snapshotId() == snapshot.id())
@@ -45,7 +52,7 @@ final class StaleLists {
                 .orElse(Long.MAX_VALUE);
         boolean obsoleteDeletesMayGo = snapshot.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP) == null
                 && !snapshot.is(DataOperations.APPEND)
-                && wasWrittenFor(snapshot, list);
+                && wasWrittenFor(snapshot, sentList);
         Set<String> gone = Delta.identities(lost);
         for (FileEntry file : undeclared) {
             boolean isObsolete = file.effectiveSequenceNumber() < oldestData || gone.contains(file.referencedFile());
