@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rerun of a transaction with an expiry has deleted files of its first run before the catalog hears of it. */
 @ParameterizedClass
@@ -141,6 +142,33 @@ class ExpiringRerunsTest extends OnOneTable {
         commit(run(overwrite(again)));
 
         Lake.assertHolds(table, first);
+    }
+
+    /** Without its changes it would leave main with the rows of neither run. */
+    @Test
+    void aRerunThatRollsBackPastItsFirstRunIsNotUndone() {
+        long start = table.currentSnapshot().snapshotId();
+        land(Prepared.of(table, append(first)));
+        long head = table.currentSnapshot().snapshotId();
+        Consumer<Table> rollBack =
+                draft -> draft.manageSnapshots().rollbackTo(start).commit();
+
+        assertRefused(run(rollBack.andThen(append(again))));
+
+        assertThat(catalog.load(NAME.name()).currentSnapshot().snapshotId()).isEqualTo(head);
+    }
+
+    /** Each run copies a file's rows into a new file and adds its own, as a copy-on-write MERGE does. */
+    @Test
+    @ExpectedToFail("It looks like the rerun of a blind overwrite, so it lands and the run is applied twice")
+    void aRerunThatMayHaveCopiedTheFirstsRowsIsRefused() {
+        // With a second ref the library deletes every file that only the expired snapshots had.
+        table.manageSnapshots()
+                .createTag("start", table.currentSnapshot().snapshotId())
+                .commit();
+        land(run(step(draft -> draft.newOverwrite().deleteFile(old).addFile(first))));
+
+        assertRefused(run(step(draft -> draft.newOverwrite().deleteFile(first).addFile(again))));
     }
 
     private @Nullable Long rowIdOfTheOnlyFile() {

@@ -158,6 +158,8 @@ public final class Repeats {
         supersedes = !earlier.isEmpty()
                 && earlier.size() == additions.size()
                 && earlier.stream().allMatch(it -> it.whole && !adds(it.receipt.snapshotId()))
+                // A rerun that starts from before its first run would discard that run's rows, and bring none.
+                && additions.stream().allMatch(it -> receiptOf(table, it, bases.get(it.snapshotId())) != null)
                 && change.supersedes(table, earlier.getFirst().receipt);
         return supersedes ? List.of() : earlier;
     }
