@@ -74,7 +74,7 @@ public final class StandardCommit implements Change {
         this.puffinFiles = new SharedPuffinFiles(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
-            warehouse.requireDataFiles(Updates.statisticsFiles(updates));
+            warehouse.requireDataFiles(Updates.lastingStatisticsFiles(updates));
             return true;
         });
         boolean isTransient = sender.deletesCreate() && createsTable();

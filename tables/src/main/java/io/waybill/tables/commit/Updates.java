@@ -13,9 +13,11 @@ import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.validity.SnapshotRules;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.iceberg.BlobMetadata;
 import org.apache.iceberg.GenericBlobMetadata;
 import org.apache.iceberg.GenericStatisticsFile;
@@ -143,6 +145,26 @@ public final class Updates {
             }
         }
         return paths;
+    }
+
+    /** Those that the request does not take off the table again. An expiry in a transaction has deleted the others. */
+    static List<String> lastingStatisticsFiles(List<MetadataUpdate> updates) {
+        Map<Long, String> ofTable = new LinkedHashMap<>();
+        Map<Long, String> ofPartitions = new LinkedHashMap<>();
+        for (MetadataUpdate update : updates) {
+            switch (update) {
+                case MetadataUpdate.SetStatistics set ->
+                    ofTable.put(set.snapshotId(), set.statisticsFile().path());
+                case MetadataUpdate.RemoveStatistics remove -> ofTable.remove(remove.snapshotId());
+                case MetadataUpdate.SetPartitionStatistics set ->
+                    ofPartitions.put(
+                            set.snapshotId(), set.partitionStatisticsFile().path());
+                case MetadataUpdate.RemovePartitionStatistics remove -> ofPartitions.remove(remove.snapshotId());
+                default -> {}
+            }
+        }
+        return Stream.concat(ofTable.values().stream(), ofPartitions.values().stream())
+                .toList();
     }
 
     private void setRef(String name, SnapshotRef ref) {

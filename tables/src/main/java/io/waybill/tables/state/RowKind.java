@@ -47,7 +47,7 @@ public enum RowKind {
     WRITER('w'),
     /** That the runs which the first storage format registered have been given records. */
     RUNS_RECOVERED('W'),
-    /** Notes, by snapshot id: the files into which it rewrote recent ones. */
+    /** Notes, by snapshot id: the files into which it rewrote recent ones. Without an id: that files went unseen. */
     REWRITE('z'),
     /** By stream: its last commit. By stream and branch: its last to each other branch. */
     STREAM('k'),

@@ -153,7 +153,7 @@ public final class OrphanedSnapshot {
                 || delta.created().stream().flatMap(it -> it.entries().stream()).anyMatch(isTheirs);
     }
 
-    /** Checks and notes its files, once the draft has it. A removal that nothing shows leaves its file noted as live. */
+    /** Checks and notes its files, once the draft has it. */
     public void guard(Draft draft) {
         if (expiry.isRepeatIn(draft)) {
             return;
@@ -172,6 +172,9 @@ public final class OrphanedSnapshot {
         boolean anyRewrites = steps.stream().anyMatch(OrphanedSnapshot::rewrites);
         Set<String> rewritten = Delta.identities(
                 Delta.filter(delta.removed(), file -> file.isLive() ? anyRewrites : rewrites(authorOf(file))));
+        if (announcedRemovals() > removed.size() + delta.needed().files().size()) {
+            FileGuard.noteUnseenRemovals(draft);
+        }
         FileGuard.note(draft, snapshot, added, Set.of());
         FileGuard.note(draft, snapshot, List.of(), Sets.difference(Sets.difference(removed, rewritten), live));
         FileGuard.noteRewritten(draft, snapshot.id(), new FileGuard.Rewrite(live, rewritten, Map.of()));
@@ -217,8 +220,8 @@ public final class OrphanedSnapshot {
         long replaced = base.list != null
                 ? before.size() + Delta.liveFiles(Delta.without(missing, dropped))
                 : totalFiles(expiry.snapshot(table, steps.getFirst().parentId())) - index.countLive(presumed);
-        long announced = steps.stream().mapToLong(Delta::announcedRemovals).sum();
-        if (replaced - kept.size() > announced || (base.list != null && kept.size() + lost.size() > replaced)) {
+        if (replaced - kept.size() > announcedRemovals()
+                || (base.list != null && kept.size() + lost.size() > replaced)) {
             throw Refusal.conflict("Snapshot %d would lose or bring back files: its manifest list is out of date"
                     .formatted(snapshot.id()));
         }
@@ -252,6 +255,10 @@ public final class OrphanedSnapshot {
                 false,
                 needed,
                 manifests.warehouse().checkDataFiles(mustExist, Map.of()));
+    }
+
+    private long announcedRemovals() {
+        return steps.stream().mapToLong(Delta::announcedRemovals).sum();
     }
 
     private @Nullable FileEntry findDoubled(List<FileEntry> added, List<FileEntry> written, List<Manifest> carried) {

@@ -143,6 +143,11 @@ public final class FileGuard {
         }
     }
 
+    /** For a snapshot that removes files which nothing names any more. Their notes and censuses lapse within a day. */
+    public static void noteUnseenRemovals(Draft draft) {
+        draft.lineage().rows().putNote(unseenRemovalsKey(draft.lineage()), new byte[0]);
+    }
+
     /** Enough for {@link #requireUnseen}, as for a statistics file, which has no rows. */
     public static void noteSeen(Draft draft, Collection<String> files) {
         historyOf(draft.lineage(), files).forEach((file, events) -> write(draft, FileId.of(file), SEEN, events));
@@ -348,7 +353,8 @@ public final class FileGuard {
     private static Refusal refusal(
             Lineage table, long version, Map<String, Event> repeated, int files, Set<String> removed) {
         // An overwrite may have carried a file's rows over, or discarded them.
-        boolean certain = repeated.values().stream().allMatch(event -> event.fate == Fate.ADDED);
+        boolean certain = repeated.values().stream().allMatch(event -> event.fate == Fate.ADDED)
+                && table.rows().note(unseenRemovalsKey(table)) == null;
         String message = "The table %s the rows of %d of these %d files, so none was added: %s%s"
                 .formatted(
                         certain ? "already has" : "may already have",
@@ -396,6 +402,10 @@ public final class FileGuard {
 
     private static byte[] key(Lineage table, FileId file) {
         return file.write(RowKind.FILE.of(table.tableId())).pack();
+    }
+
+    private static byte[] unseenRemovalsKey(Lineage table) {
+        return RowKind.REWRITE.of(table.tableId()).pack();
     }
 
     private static byte[] outputsKey(Lineage table, Event rewrite) {

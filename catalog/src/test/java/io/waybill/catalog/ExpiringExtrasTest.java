@@ -1,0 +1,116 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.Lake.assertHolds;
+import static io.waybill.catalog.Lake.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
+import org.apache.iceberg.Table;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A transaction whose expiry has deleted main's head must land, whatever else it does and whatever came before it. */
+class ExpiringExtrasTest extends OnOneTable {
+    private final DataFile old = file(table);
+    private final DataFile added = file(table);
+
+    @BeforeEach
+    void appendOne() {
+        land(Prepared.append(table, old));
+    }
+
+    @Test
+    void statisticsThatExpireInTheirOwnTransactionNeedNotExist() {
+        land(Prepared.of(table, ExpiringExtrasTest::analyze)
+                .then(this::append)
+                .then(ExpiringExtrasTest::analyze)
+                .then(ExpiringExtrasTest::expire));
+
+        assertHolds(table, old, added);
+        assertThat(table.statisticsFiles()).hasSize(1);
+        assertThat(table.partitionStatisticsFiles()).hasSize(1);
+    }
+
+    @Test
+    void statisticsThatOutliveTheExpiryMustExist() {
+        Prepared transaction = Prepared.of(table, this::append)
+                .then(ExpiringExtrasTest::analyze)
+                .then(ExpiringExtrasTest::expire);
+        catalog.io.deleteFile(transaction.request().findValue("statistics-path").asText());
+
+        assertThat(commit(transaction).status()).isIn(400, 422);
+    }
+
+    @Test
+    void aDoubtfulDropOfABranchLandsWithATagWhereARefusalWouldBreakMain() {
+        long base = table.currentSnapshot().snapshotId();
+        table.manageSnapshots().createBranch("one").createBranch("other").commit();
+        DataFile onBranch = file(table);
+        table.newFastAppend().appendFile(onBranch).toBranch("one").commit();
+        long head = table.snapshot("one").snapshotId();
+        table.manageSnapshots().removeBranch("other").commit();
+
+        land(Prepared.of(table, this::append).then(draft -> {
+            draft.manageSnapshots().removeBranch("one").commit();
+            draft.expireSnapshots().expireSnapshotId(base).commit();
+        }));
+
+        assertHolds(table, old, added);
+        assertThat(Lake.live(table, "waybill-dropped-" + head)).contains(onBranch.location());
+    }
+
+    @Test
+    @ExpectedToFail("The base's totals stand in for its deleted list, and the 409 leaves main unreadable")
+    void aTransactionLandsOnAColdNodeThoughItsBaseOverstatesItsTotal() {
+        DataFile second = file(table);
+        ObjectNode miscounted = Prepared.append(table, second).request();
+        snapshotIn(miscounted).withObject("summary").put("total-data-files", "3");
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, miscounted));
+        table.refresh();
+        catalog.failOver();
+
+        land(Prepared.of(table, this::append).then(ExpiringExtrasTest::expire));
+
+        assertHolds(table, old, second, added);
+    }
+
+    /** A job that names its files by their day writes the same path again. */
+    @Test
+    void aFileThatAnExpiredStepRemovedIsNotCalledCommitted() {
+        catalog.failOver();
+        land(Prepared.of(table, draft -> draft.newDelete().deleteFile(old).commit())
+                .then(this::append)
+                .then(ExpiringExtrasTest::expire));
+        assertHolds(table, added);
+        catalog.io.addFile(old.location(), new byte[1]);
+
+        assertCannotTell(commit(Prepared.append(table, old)));
+    }
+
+    private void append(Table draft) {
+        draft.newAppend().appendFile(added).commit();
+    }
+
+    private static void analyze(Table draft) {
+        long id = draft.currentSnapshot().snapshotId();
+        draft.updateStatistics()
+                .setStatistics(new GenericStatisticsFile(id, Lake.write(draft), 1, 1, List.of()))
+                .commit();
+        draft.updatePartitionStatistics()
+                .setPartitionStatistics(ImmutableGenericPartitionStatisticsFile.builder()
+                        .snapshotId(id)
+                        .path(Lake.write(draft))
+                        .fileSizeInBytes(1)
+                        .build())
+                .commit();
+    }
+
+    private static void expire(Table draft) {
+        draft.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+    }
+}
