@@ -1,0 +1,68 @@
+# All tests from one queue
+
+## The problem
+
+`.ci/run` took 44 minutes on 32 mostly idle cores. Maven ran one module's tests after another's, with four forks at most.
+Python followed, and then a second clean build for the planted bugs. Those were searched for in up to twelve random runs each,
+which could still miss.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| `mvn --threads` with more forks | Not tried. A module's tests still wait for those of the modules below it, and `harness` is above them all |
+| One module that gives Surefire every test jar (`dependenciesToScan`) | Not tried. It is the least code, but all tests would share one class path and one set of JVM options, and Python and the lint would stay outside |
+| GNU parallel | Not tried. It has a job log and timeouts, but is one more thing to install, and reports would still need summing |
+| `xargs -P`, `timeout` and JUnit's console launcher, with a JVM for each class | Chosen. Maven writes each module's class path, so a test sees what it sees under Surefire. A crash or a hang has a name |
+
+## Measurements
+
+"Quiet" is a new 32-core AMD EPYC machine with 128 GiB and nothing else on it. Its checkout had no history, so the upgrade tests
+were skipped. They add about 8 minutes of CPU, and one of them waits for five minutes. "Busy" is 32 cores shared with eight other
+builds and their tests, with the upgrade tests. Each row is one run, and main changed between them.
+
+| Run | Jobs at once | Until the queue starts | In all | CPU | Failures |
+| --- | --- | --- | --- | --- | --- |
+| Quiet, with nothing downloaded | 24 | 153 s | 10:08 | 191 min | A simulation seed met a real timer in `RestoredTables`, which has since gone |
+| Quiet, after that | 24 | 32 s | 7:26 | 182 min | `RunbookTest` |
+| Busy, load 60 to 120 | 16 | 40 s | 13:46 | 178 min | `InstallTest` |
+| Busy, load 150 to 270 | 16 | 31 s | 17:05 | 178 min | None |
+| Busy, load about 160 | 16 | 42 s | 17:45 | 165 min | `RunbookTest`, and two classes that a commit had just broken |
+
+The quiet runs used at most 41 GiB. The busy rows' CPU leaves out detached clusters.
+
+Each job but the engines' and the upgrades also ran on two cores of its own on the quiet machine. All 2,831 tests passed, in 4,392 s
+together, which is about what `./waybill test` takes on two cores. Memory was not limited in that run.
+
+| Step | Measured |
+| --- | --- |
+| The lint out of the build | With it, the chain of modules up to `harness` took about 105 s. Without it the whole build takes 31 to 42 s. The lint is now a job that compiles into `target/lint`, in 146 s on two cores |
+| Earlier releases, Python and MinIO beside the build | Within those 31 to 42 s, once their packages are in the caches |
+| A new machine | Maven 3.8 fetches Trino's POMs one by one, which took 204 s once. That is most of the first row's start |
+| Only C1 in the tests' JVMs | CPU seconds went from 85 to 71 (`BusyTablesTest`), 53 to 33 (`RebaseEquivalenceTest`), 49 to 23 (the catalog's `RerunsTest`), 98 to 69 (the client's) and 16 to 12 (`ModelTest`). It does not show in the totals, since the suite grew meanwhile. A race that needs C2 shows only under Maven or in benchmarks |
+| Splitting the engines' classes | `SparkTest` took 576 s and `AllEnginesTest` 517 s when busy. Their parts took at most 336 and 275 s on the saturated quiet machine |
+| Jobs at once | I guessed that most jobs wait, and ran 24. The CPU was saturated, and `SeededJobsTest` took 265 s against 184 s on two cores of its own. It is now one job for two cores |
+
+Other classes of over a minute stay whole. The run is bound by its CPU, about six minutes of 32 cores, and by
+`FirstReleaseUpgradeTest`'s wait. Each split would add a JVM and a cluster to that CPU.
+
+**No test was dropped.** JUnit's scan of every module finds the queue's classes, and besides them only two benchmarks, which Surefire
+passed by too. The first run of the queue, before any test was changed, reported 2,794 tests, and the second 2,871.
+Surefire's own count was not taken again.
+
+## Planted bugs
+
+Each bug now has a class in which one client takes the steps that expose it, through the fault run's recorder and checker. All five
+passed 20 times in 20 on two cores, at loads of up to 270. They no longer show that the random load meets each bug: `-Dplanted` does.
+
+- A crash "before the reply" could be met by any proposal, so `KEY_APART` has a crash point of its own between its two entries.
+- I first expected a node with stale reads to answer any load once it was cut off. It answered 503 for three minutes, in two
+  different scripts. Loading the table once before the cut cured that: the first load of a version records its metadata file, through the log.
+
+## What overlap exposed
+
+- **`InstallTest`:** the CLI said that it could not connect to a proxy that was listening. Its three seconds include the TLS handshake
+  of a new JVM, which is the likely cause. It now has ten, and the failure has not recurred.
+- **`RunbookTest`** asked for `cluster status` once, where the runbook says to wait for it. It now waits.
+- **`RunbookTest`** also met the [open bug](bugs/runbook-test-transaction-gave-up.md) of lost turns, in two of five whole runs. It is
+  unchanged in that, and runs alone at the end (`testing/alone`). That avoids the bug and does not fix it.
