@@ -59,6 +59,7 @@ abstract class PlantedBugScenario {
         catalog.createNamespace(NAME.namespace());
         table = catalog.createTable(NAME, Lake.SCHEMA);
         append(cluster.node("n1"));
+        assertThat(violations()).as("the violations before the bug is exposed").isEmpty();
     }
 
     @AfterEach
@@ -102,14 +103,17 @@ abstract class PlantedBugScenario {
     }
 
     void assertTheCheckerReports(Promise broken) {
+        assertThat(violations())
+                .as("the violations in %s", history.calls())
+                .extracting(Violation::promise)
+                .contains(broken);
+    }
+
+    private List<Violation> violations() {
         settle(cluster.node("n1"), Message.of("GET", TABLE));
         var rows = ImmutableMultiset.copyOf(Lake.live(catalog.loadTable(NAME), "main"));
         FinalState state = new FinalState(
                 Map.of(NAME.name(), rows), file -> table.io().newInputFile(file).exists(), _ -> List.of(), Map.of());
-
-        assertThat(Checker.check(history, state))
-                .as("the violations in %s", history.calls())
-                .extracting(Violation::promise)
-                .contains(broken);
+        return Checker.check(history, state);
     }
 }
