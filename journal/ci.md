@@ -66,3 +66,14 @@ passed 20 times in 20 on two cores, at loads of up to 270. They no longer show t
 - **`RunbookTest`** asked for `cluster status` once, where the runbook says to wait for it. It now waits.
 - **`RunbookTest`** also met the [open bug](bugs/runbook-test-transaction-gave-up.md) of lost turns, in two of five whole runs. It is
   unchanged in that, and runs alone at the end (`testing/alone`). That avoids the bug and does not fix it.
+
+  A new node's first turns were 150 ms, so each move cost a slow writer two attempts: one without a turn, and one that overran.
+  They now start at 1 s, and shrink as turns are timed. Four pairs of runs, each pair on two cores at a load of about 400:
+
+  | First turn | Commits retried once | Twice | Three times | Four times | Runs in which a commit gave up | Runs that failed |
+  | --- | --- | --- | --- | --- | --- | --- |
+  | 150 ms | 682 | 199 | 37 | 16 | 2 of 4 | 3 of 4 |
+  | 1 s | 675 | 145 | 22 | 6 | 1 of 4 | 1 of 4 |
+
+  That softens the bug and no more. The cost is that a new node's first lapsed turns stall a table for longer, within the same
+  bound of three seconds. It was not benchmarked. In three of these eight runs the leadership also left `n4` again before the test looked.

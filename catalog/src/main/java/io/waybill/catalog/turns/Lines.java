@@ -41,7 +41,8 @@ final class Lines {
     private final Map<TableIdentifier, Line> lines = new HashMap<>();
     private final Cache<TableIdentifier, Long> inDebtUntil =
             CacheBuilder.newBuilder().maximumSize(MAX_TABLES_IN_DEBT).build();
-    private volatile long typicalTurnNanos = Duration.ofMillis(50).toNanos();
+    /** A node that has timed no turn guesses long, since a turn that is too short costs a writer one of its few retries. */
+    private volatile long typicalTurnNanos = Duration.ofMillis(500).toNanos();
 
     /** @param since when the client began to want it; the earliest goes first */
     record Wish(Writer holder, Duration length, long since) {}
