@@ -42,6 +42,8 @@ Only the third was built. It removed 994 lines of product code and added 731, of
 | Nothing that release 0.1.0 recorded is picked | An upgrade with a run waiting for its audit failed to publish it, on real nodes | That release landed each number once, so its last run may be picked |
 | A pick of a run's last snapshot is the run | The simulation lost the first snapshot's rows in 2 of 600 seeds. The old rules did too | "Cannot tell" if a known part is missing |
 | A part is known only by its record | After a register the first snapshot had expired, and the simulation lost its rows in 2 of 140 seeds | A part below its horizon counts as known |
+| Knowing the first and the last snapshot is enough | A pick that skipped the middle one, or a first that only deleted, was called done | A pick of a run of several snapshots is recorded as a piece, and is never done |
+| Parts have a horizon of their own, and no record means no part | A run of one snapshot could not be redone below a lapsed part, in about 1 seed of 150. And a part that an earlier release had not recorded was made twice | A record says that its run has had no part. Without that, the snapshots must show it |
 | A register hands over a Flink sink's last checkpoint | The simulation landed checkpoint 2, then 1, and after a register 2 again | Its highest, at the cost of one small row for each Flink commit |
 | The check for a missing part applies to every rerun | A run of two snapshots that was redone in one was refused. This reached main for three minutes | Only if the landing may be a pick |
 
@@ -54,6 +56,5 @@ in the seeded model of `RerunsTest`. In 120 seeds of 250 steps no run landed twi
 ## What it costs
 
 [reruns.md](reruns.md) records that refusing forgotten runs once blocked "every night since" after a rollback to last month's tag. That is so again, now with an
-honest answer and a remedy: another number, or another writer's name. A request that rolls back and redoes a run needs two commits. A run of one snapshot cannot be redone once
-a higher run of several has expired, since parts have a horizon of their own. A Flink job that counts from 1 again under the same id, after a register, needs a new id.
+honest answer and a remedy: another number, or another writer's name. A request that rolls back and redoes a run needs two commits. The rerun of a run that was published by several cherry-picks is no longer called done. A Flink job that counts from 1 again under the same id, after a register, needs a new id.
 What no record can show is in [the limits](../docs/limits.md#what-the-guards-cannot-know).

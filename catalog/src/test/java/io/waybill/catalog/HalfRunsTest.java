@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
+import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.protocol.Headers;
+import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.Snapshot;
@@ -105,7 +110,7 @@ class HalfRunsTest extends OnOneTable {
     }
 
     @Test
-    void aRunIsPublishedByCherryPickingItsSnapshotsInTurn() {
+    void aRunIsPublishedByCherryPickingItsSnapshotsInTurnAndNotMadeAgain() {
         land(Prepared.of(table, draft -> IntStream.range(0, 3).forEach(_ -> append(draft, 1, "audit"))));
         table.refresh();
         List<Long> parts = SnapshotUtil.ancestorIds(table.snapshot("audit"), table::snapshot)
@@ -114,7 +119,7 @@ class HalfRunsTest extends OnOneTable {
 
         for (long part : parts.reversed()) {
             table.manageSnapshots().cherrypick(part).commit();
-            assertThat(run(1).status()).isEqualTo(part == parts.getFirst() ? 200 : 422);
+            assertCannotTell(run(1));
         }
 
         assertThat(Lake.live(table, "main")).hasSize(4);
@@ -187,6 +192,52 @@ class HalfRunsTest extends OnOneTable {
         catalog.advance(Duration.ofHours(26));
         catalog.owner.sweep(_ -> true);
         registerUnderItsName(file);
+
+        assertCannotTell(run(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatWasCherryPickedWithoutItsMiddleSnapshotIsNotDone(boolean expired) {
+        land(Prepared.of(table, draft -> IntStream.range(0, 3).forEach(_ -> append(draft, 1, "audit"))));
+        List<Long> parts = SnapshotUtil.ancestorIds(table.snapshot("audit"), table::snapshot);
+        table.newAppend().commit();
+        table.manageSnapshots().cherrypick(parts.get(2)).commit();
+        table.manageSnapshots().cherrypick(parts.get(0)).commit();
+        if (expired) {
+            long pick = table.currentSnapshot().snapshotId();
+            table.newAppend().commit();
+            expire(List.of(pick));
+            catalog.advance(Duration.ofHours(30));
+        }
+
+        assertCannotTell(run(1));
+    }
+
+    @Test
+    void aRunThatWasCherryPickedWithoutItsDeleteIsNotDone() {
+        Snapshot last = land(Prepared.of(table, draft -> {
+                    DeleteFiles delete = draft.newDelete().deleteFromRowFilter(Expressions.alwaysTrue());
+                    summary(1).forEach(delete::set);
+                    delete.toBranch("audit").commit();
+                    append(draft, 1, "audit");
+                }))
+                .snapshot();
+        table.manageSnapshots().cherrypick(last.snapshotId()).commit();
+
+        assertCannotTell(run(1));
+    }
+
+    @Test
+    void aPartThatAnEarlierReleaseDidNotRecordIsNotMadeTwice() {
+        Snapshot last = inTwoSnapshots(1);
+        long tableId = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+        List<Edit> parts = Stream.of(RowKind.RUN, RowKind.HIGHEST_RUN)
+                .map(kind -> kind.of(tableId).tag(0).text("").text("nightly\0 (in part)"))
+                .<Edit>map(key -> new Edit.DeleteRange(key.pack(), key.packEnd()))
+                .toList();
+        catalog.ledger.propose(new Command(null, List.of(), parts)).join();
+        moveMain(last.parentId());
 
         assertCannotTell(run(1));
     }

@@ -4,7 +4,6 @@ import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.simulation.Run.Kind;
-import io.waybill.protocol.Problem;
 import java.time.Duration;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -42,7 +41,7 @@ class FoundBugsTest {
     }
 
     @Test
-    void aRolledBackRunGetsCannotTellOncePartOfALaterOneHasExpired() {
+    void aRolledBackRunLandsAgainThoughPartOfALaterOneHasExpired() {
         Simulation.direct(identity(), script -> {
             Snapshot start = script.append();
             Run run = script.plan(Kind.WRITER, 1);
@@ -52,7 +51,7 @@ class FoundBugsTest {
 
             script.make(run, "main");
 
-            assertThat(script.world().attempts.getLast().answer.errorType()).isEqualTo(Problem.CANNOT_TELL.type());
+            assertThat(run.goal.landings).hasSize(2);
         });
     }
 

@@ -91,7 +91,7 @@ record RefusalChecker(World world, Truth truth) {
 
     /**
      * Whether the catalog cannot be in doubt: the run is one snapshot, which first landed in the last day and before any higher number, and only ever
-     * in the table that has had the request's name since it was made. No later run of its writer has several snapshots, whose parts could lapse. That table has no copy, and has had the branch all the while.
+     * in the table that has had the request's name since it was made. That table has no copy, and has had the branch all the while.
      */
     private boolean isPlainRerun(Attempt attempt) {
         List<Attempt.Landing> landings = attempt.goal.landings;
@@ -109,7 +109,7 @@ record RefusalChecker(World world, Truth truth) {
                 .filter(other -> other.kind == run.kind && other.name.equals(run.name) && other.number > run.number)
                 .noneMatch(other -> other.goal.landings.stream()
                         .anyMatch(it -> it.version().id() == id
-                                && (it.index() < landings.getFirst().index() || other.steps.size() > 1)));
+                                && it.index() < landings.getFirst().index()));
         return cameInOrder
                 && world.scheduler.millis()
                                 - Math.min(

@@ -45,6 +45,16 @@ record Landing(long number, Place place, Receipt receipt, boolean listsAll, long
         return new Landing(number, place, receipt, false);
     }
 
+    /** The first landing of a record whose run has never had a {@linkplain Run#part part}. */
+    Landing withoutParts() {
+        return new Landing(number, place, receipt, listsAll, number);
+    }
+
+    /** A record has no lapsed numbers, so that field carries this. Earlier releases drop it, which only adds doubt. */
+    boolean hasNoParts() {
+        return lapsed == number;
+    }
+
     private static Landing read(Unpacker in) {
         long number = in.number();
         if (in.flag()) {
@@ -60,7 +70,12 @@ record Landing(long number, Place place, Receipt receipt, boolean listsAll, long
         // Earlier releases walk down a series by a number that is stored here. Naming the next lower one skips none.
         out.number(number).flag(number > 0);
         receipt.write(place.write(number > 0 ? out.number(number - 1) : out));
-        // No spans follow, and then the serial before which this landing vouches for nothing.
-        out.number(0).number(listsAll ? 0 : Math.max(place.serial(), 1));
+        if (lapsed == Runs.NONE) {
+            out.number(0);
+        } else {
+            out.number(1).number(lapsed).number(lapsed);
+        }
+        // The serial before which this landing vouches for nothing.
+        out.number(listsAll ? 0 : Math.max(place.serial(), 1));
     }
 }

@@ -22,6 +22,8 @@ public record Run(Kind kind, String principal, String name, long number) {
     /** The NUL keeps it apart from the names that writers choose. */
     private static final String PART = "\0 (in part)";
 
+    private static final String PIECE = "\0 (picked alone)";
+
     static Run read(Unpacker in) {
         return readSeries(in).numbered(in.number());
     }
@@ -60,15 +62,27 @@ public record Run(Kind kind, String principal, String name, long number) {
         return new Run(kind, principal, name + PART, number);
     }
 
+    /**
+     * The run that is recorded beside a writer's where a cherry-pick brings the last of several snapshots. Nothing shows
+     * whether the branch got all the others, so the run is neither done there nor made again.
+     */
+    public Run piece() {
+        return new Run(kind, principal, name + PIECE, number);
+    }
+
+    /** Whether it stands for some of a run's snapshots, as a {@link #part} or a {@link #piece}. */
     public boolean isPart() {
-        return name.endsWith(PART);
+        return name.endsWith(PART) || name.endsWith(PIECE);
     }
 
     public String describe() {
         return switch (kind) {
             case WRITER ->
                 "%s %d of writer %s"
-                        .formatted(isPart() ? "A part of sequence" : "Sequence", number, name.replace(PART, ""));
+                        .formatted(
+                                isPart() ? "A part of sequence" : "Sequence",
+                                number,
+                                name.replace(PART, "").replace(PIECE, ""));
             case SPARK -> "Epoch %d of Spark query %s".formatted(number, name);
             case FLINK -> "This checkpoint of Flink sink " + name;
         };

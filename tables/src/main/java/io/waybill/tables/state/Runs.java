@@ -76,6 +76,11 @@ public final class Runs {
         return !landingsOf(run).isEmpty();
     }
 
+    /** Whether a writer's run is known never to have had a {@linkplain Run#part part}. Earlier releases did not say. */
+    public boolean hasNoParts(Run run) {
+        return recorded(run).stream().limit(1).anyMatch(Landing::hasNoParts);
+    }
+
     /** Whether any run of the same writer or query is known. */
     public boolean knowsSeriesOf(Run run) {
         return !highest(run).isEmpty();
@@ -113,9 +118,14 @@ public final class Runs {
         boolean fits = before.size() < MAX_LANDINGS;
         Landing landing =
                 new Landing(run.number(), place, receipt, fits && (run.number() > highestNumber(run) || listsAll(run)));
+        boolean partless = run.kind() == Run.Kind.WRITER
+                && (before.isEmpty() ? run.number() > horizonOf(run.part()) : hasNoParts(run))
+                && !hasRecordOf(run.part());
         rows.put(
                 key(run),
-                Landing.pack(Stream.concat(Stream.of(landing), before.stream().limit(MAX_LANDINGS - 1))));
+                Landing.pack(Stream.concat(
+                        Stream.of(partless ? landing.withoutParts() : landing),
+                        before.stream().limit(MAX_LANDINGS - 1))));
         if (!run.rises()) {
             return;
         }
@@ -144,7 +154,7 @@ public final class Runs {
     }
 
     /** The snapshots in which a run is known to have landed. */
-    Stream<Long> snapshotsOf(Run run) {
+    public Stream<Long> snapshotsOf(Run run) {
         return landingsOf(run).stream().map(landing -> landing.receipt().snapshotId());
     }
 

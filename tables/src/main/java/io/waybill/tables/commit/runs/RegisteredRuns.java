@@ -76,6 +76,9 @@ public final class RegisteredRuns {
         }
         if (known != null) {
             runs.addAll(known.runs());
+        } else {
+            runs.addAll(
+                    new RunRule(table, null).piecesOf(snapshot.summary(), Repeats.picked(table, snapshot.summary())));
         }
         if (named != null
                 && runs.stream().map(run -> run.of("")).noneMatch(Set.of(named, named.part())::contains)

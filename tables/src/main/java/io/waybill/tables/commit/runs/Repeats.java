@@ -197,12 +197,14 @@ public final class Repeats {
                 if (addition.equals(completedBy.get(on(run, addition)))) {
                     completed.add(run);
                 } else if (run.kind() == Run.Kind.WRITER
-                        && !WriterSequence.onlyDeletes(addition.summary())
+                        && (addition.branch() == null || !WriterSequence.onlyDeletes(addition.summary()))
                         && begun.add(on(run, addition))) {
                     completed.add(run.part());
                 }
             }
-            Origin origin = new Origin(addition.branch(), extras, completed);
+            completed.addAll(new RunRule(table, null).piecesOf(addition.summary(), picked(table, addition)));
+            Origin origin = new Origin(
+                    addition.branch(), extras, completed.stream().distinct().toList());
             record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());
         }
     }
@@ -425,10 +427,7 @@ public final class Repeats {
         for (Run run : named) {
             Receipt receipt = rule.receiptOf(run);
             if (receipt != null) {
-                SnapshotInfo last = table.snapshot(receipt.snapshotId());
-                if (last == null || sourceIdIn(last.summary()) != null) {
-                    rule.requireWhole(run);
-                }
+                rule.requireWhole(run, receipt);
                 Origin first = Origin.of(table, receipt.snapshotId());
                 if (!WriterSteps.wereMade(addition.summary(), first)) {
                     throw Refusal.alreadyCommitted(
@@ -509,7 +508,7 @@ public final class Repeats {
     }
 
     /** A cherry-pick does not copy its source's summary. */
-    private static List<Run> picked(Lineage table, Map<String, String> summary) {
+    static List<Run> picked(Lineage table, Map<String, String> summary) {
         Long sourceId = sourceIdIn(summary);
         if (sourceId == null) {
             return List.of();

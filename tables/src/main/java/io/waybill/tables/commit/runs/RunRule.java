@@ -6,6 +6,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Run;
 import io.waybill.tables.state.Runs;
+import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +30,13 @@ final class RunRule {
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
     private static final String REMEDY = ". Nothing was changed. Commit what the table lacks under a new number";
 
+    private final Lineage table;
     private final Runs runs;
     private final @Nullable Long headId;
 
     /** @param headId the head of the branch, or null if it is empty */
     RunRule(Lineage table, @Nullable Long headId) {
+        this.table = table;
         this.runs = new Runs(table);
         this.headId = headId;
     }
@@ -48,14 +51,27 @@ final class RunRule {
                 .orElse(null);
     }
 
-    /** Refuses a run whose last snapshot may have come to the branch by a cherry-pick, and without its first. */
-    void requireWhole(Run run) {
-        if (run.kind() == Run.Kind.WRITER
-                && namesOf(run.part()).stream()
-                        .anyMatch(part -> runs.hasRecordOf(part) || part.number() <= runs.horizonOf(part))
-                && receiptOf(run.part()) == null) {
+    /** Refuses a run that has this receipt, if its last snapshot may have been cherry-picked without the others. */
+    void requireWhole(Run run, Receipt receipt) {
+        if (run.kind() != Run.Kind.WRITER) {
+            return;
+        }
+        // Earlier releases recorded no pieces, so their picks are judged by what the snapshots and parts still show.
+        SnapshotInfo last = table.snapshot(receipt.snapshotId());
+        boolean mayLackAPart = last == null ? receiptOf(run.part()) == null : !isNamedBy(run, last);
+        if (!surelyLacks(run.piece()) || (mayLackAPart && mayHaveParts(run))) {
             throw Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
         }
+    }
+
+    /** The {@linkplain Run#piece pieces} to record for a snapshot that brings these runs by a cherry-pick. */
+    List<Run> piecesOf(Map<String, String> summary, List<Run> picked) {
+        SnapshotInfo source = table.snapshot(Repeats.sourceIdIn(summary));
+        return picked.stream()
+                .filter(run -> run.kind() == Run.Kind.WRITER && !run.isPart())
+                .filter(run -> mayHaveParts(run) || mayContinue(run, source))
+                .map(Run::piece)
+                .toList();
     }
 
     /** Refuses a run that is not done, unless it may land. */
@@ -76,7 +92,7 @@ final class RunRule {
 
     /** Refuses a writer's run if the branch may have its first snapshots, whose rows it would write again. */
     void requireNoPart(Run run) {
-        if (run.kind() == Run.Kind.WRITER && !surelyLacks(run.part())) {
+        if (run.kind() == Run.Kind.WRITER && !namesOf(run).stream().allMatch(this::surelyLacksParts)) {
             throw Refusal.cannotTell(run.describe() + " may be partly on the branch" + REMEDY);
         }
     }
@@ -108,6 +124,36 @@ final class RunRule {
     static @Nullable Long checkpointIn(Map<String, String> summary) {
         Long number = Longs.tryParse(summary.getOrDefault(FLINK_CHECKPOINT, ""));
         return number == null || number < 0 ? null : number;
+    }
+
+    private boolean surelyLacksParts(Run name) {
+        if (runs.hasRecordOf(name.part())) {
+            return runs.surelyLacks(name.part(), headId);
+        }
+        // Earlier releases did not record every part, so their landings must show that nothing came before them.
+        return runs.hasNoParts(name)
+                || (runs.surelyLacks(name.part(), headId)
+                        && runs.snapshotsOf(name).noneMatch(id -> mayContinue(name, table.snapshot(id))));
+    }
+
+    private boolean mayHaveParts(Run run) {
+        return namesOf(run).stream()
+                .anyMatch(name -> runs.hasRecordOf(name.part())
+                        || (!runs.hasNoParts(name) && name.number() <= runs.horizonOf(name.part())));
+    }
+
+    /** Whether a snapshot, which is null if it has expired, may be the child of another of the run's. */
+    private boolean mayContinue(Run run, @Nullable SnapshotInfo snapshot) {
+        if (snapshot == null || snapshot.parentId() == null) {
+            return snapshot == null;
+        }
+        SnapshotInfo parent = table.snapshot(snapshot.parentId());
+        return parent == null || isNamedBy(run, parent);
+    }
+
+    /** A cherry-pick does not name its source's run. */
+    private static boolean isNamedBy(Run run, SnapshotInfo snapshot) {
+        return run.equals(WriterSequence.runIn(snapshot.summary(), run.principal()));
     }
 
     private void requireLacking(Run run) {
