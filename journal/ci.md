@@ -77,3 +77,12 @@ passed 20 times in 20 on two cores, at loads of up to 270. They no longer show t
 
   That softens the bug and no more. The cost is that a new node's first lapsed turns stall a table for longer, within the same
   bound of three seconds. It was not benchmarked. In three of these eight runs the leadership also left `n4` again before the test looked.
+
+A run at a load of about 400, part of which was the experiment above, showed three more:
+
+- **The upgrade tests** read a restored table once, and got the 503 that says its files are still being searched for. They now wait for
+  that search, and then require the same answers.
+- **`DifferentialTest`:** Waybill's client dropped a request because its node answered a probe late. That was a mishap which the seed had
+  not chosen and the reference did not get. The test's transport now ignores that signal.
+- **`SeededJobsTest` and `OlderIcebergTest`** ran into their limit of 300 s for a test. A seed takes 61 s on two free cores, and forty
+  samples of its stack showed no one cause. The limit stays, so these two need about a fifth of that speed. They passed at loads up to 270.

@@ -1,6 +1,7 @@
 package io.waybill.harness.differential;
 
 import io.waybill.client.WaybillCatalog;
+import io.waybill.client.transport.Attempt;
 import io.waybill.harness.http.Answer;
 import io.waybill.harness.http.Courier;
 import io.waybill.harness.http.Relay;
@@ -12,6 +13,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import org.apache.iceberg.Table;
@@ -98,9 +100,14 @@ final class Writer implements Closeable {
 
     private RESTCatalog ours(Map<String, String> properties) {
         return WaybillCatalog.builder()
-                .transport(wire -> attempt ->
-                        cross(attempt.call().isChange(), () -> wire.send(attempt), answer -> answer.isSuccess()))
+                .transport(wire -> attempt -> cross(
+                        attempt.call().isChange(), () -> wire.send(unwatched(attempt)), answer -> answer.isSuccess()))
                 .build("ours", properties);
+    }
+
+    /** The client drops a request to a node that answers its probes late, and that would be a mishap that no seed chose. */
+    private static Attempt unwatched(Attempt attempt) {
+        return new Attempt(attempt.node(), attempt.call(), attempt.timeout(), new CompletableFuture<>());
     }
 
     private <A> A cross(boolean isChange, Wire<A> wire, Predicate<A> isSuccess) throws IOException {

@@ -40,6 +40,7 @@ abstract class UpgradeScenario {
     private static final Namespace DB = Namespace.of("db");
     private static final String TABLES = "/v1/namespaces/db/tables/";
     private static final List<String> NAMES = List.of("v1", "v2", "v3");
+    private static final List<String> LIVE_TABLES = List.of("v1", "v2", "v3", "guarded");
     private static final String EPOCH = """
             {"spark.sql.streaming.queryId": "query", "spark.sql.streaming.epochId": "7"}""";
 
@@ -82,6 +83,11 @@ abstract class UpgradeScenario {
         waybill("backup", "restore", backup, "--config", dir.resolve("n2.properties"))
                 .output();
         cluster.start();
+        for (String name : LIVE_TABLES) {
+            await("the search for the files of " + name)
+                    .atMost(PATIENCE)
+                    .until(() -> !admin().get(TABLES + name).text().contains("the search for the files"));
+        }
     }
 
     /** The old release would misread new rows, and delete files that they protect. So the two never form one cluster. */
@@ -156,7 +162,7 @@ abstract class UpgradeScenario {
         }
         Stream.concat(
                         Stream.of("/v1/namespaces", "/v1/namespaces/db", "/v1/namespaces/db/views/view"),
-                        Stream.of("v1", "v2", "v3", "guarded").map(name -> TABLES + name))
+                        LIVE_TABLES.stream().map(name -> TABLES + name))
                 .forEach(path -> pages.put(path, read(path)));
     }
 
