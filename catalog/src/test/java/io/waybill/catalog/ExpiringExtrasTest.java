@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.Map;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
@@ -90,6 +92,27 @@ class ExpiringExtrasTest extends OnOneTable {
         catalog.io.addFile(old.location(), new byte[1]);
 
         assertCannotTell(commit(Prepared.append(table, old)));
+    }
+
+    /** Iceberg 1.10 leaves the row ids out of a manifest that it filters, so the files that stay get new ones. */
+    @Test
+    void aTransactionLandsThoughAnExpiredStepGaveOldFilesNewRowIds() {
+        recreate(3);
+        List<DataFile> files = Lake.files(table, 2);
+        long base = land(Prepared.append(table, Map.of(), files)).snapshot().snapshotId();
+        table.manageSnapshots().createTag("kept", base).commit();
+        Prepared transaction = Prepared.of(
+                table, draft -> draft.newDelete().deleteFile(files.getFirst()).commit());
+        AvroEdits.edit(
+                catalog.io,
+                transaction.snapshot().dataManifests(catalog.io).getFirst().path(),
+                entries -> entries.forEach(it -> ((GenericRecord) it.get("data_file")).put("first_row_id", null)));
+
+        land(transaction
+                .then(draft -> draft.rewriteManifests().clusterBy(_ -> 0).commit())
+                .then(ExpiringExtrasTest::expire));
+
+        assertHolds(table, files.getLast());
     }
 
     private void append(Table draft) {

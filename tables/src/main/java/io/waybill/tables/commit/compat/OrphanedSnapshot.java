@@ -49,6 +49,7 @@ public final class OrphanedSnapshot {
     private final SnapshotInfo snapshot;
     private final List<SnapshotInfo> steps;
     private final Map<Long, SnapshotInfo> authors;
+    private final long firstRowId;
     private final EagerExpiry expiry;
     private final Manifests manifests;
     private final CarriedManifests index;
@@ -87,6 +88,7 @@ public final class OrphanedSnapshot {
         this.snapshot = steps.getLast();
         this.steps = steps;
         this.authors = steps.stream().collect(toMap(SnapshotInfo::id, step -> step));
+        this.firstRowId = requireNonNullElse(withAllRowIds().firstRowId(), Long.MAX_VALUE);
         this.expiry = expiry;
         this.manifests = manifests;
         this.index = base.inRequest == null ? new CarriedManifests(manifests) : base.inRequest.index;
@@ -231,7 +233,7 @@ public final class OrphanedSnapshot {
         if (!(claims.hold() || canBePutRight(claims.list(), baseList, created))
                 || created.stream().anyMatch(it -> it.manifest().sequenceNumber() > snapshot.sequenceNumber())
                 || Delta.renumbers(snapshot, before, kept)
-                || Delta.restatesRowIds(snapshot, before, Delta.filter(kept, FileEntry::hasRowId))) {
+                || Delta.restatesRowIds(snapshot, before, Delta.filter(kept, this::statesEarlierRowId))) {
             throw cannotBeRemade(snapshot);
         }
         NeededDeletes needed = NeededDeletes.among(
@@ -312,6 +314,11 @@ public final class OrphanedSnapshot {
     /** Whether it is a compaction's output that has the sequence number of the compaction's start. */
     private boolean keepsEarlierNumber(FileEntry file) {
         return file.isData() && !Objects.equals(file.fileSequenceNumber(), file.effectiveSequenceNumber());
+    }
+
+    /** A row id that the steps have handed out is no other commit's, and Iceberg 1.10 gives such ids to old files too. */
+    private boolean statesEarlierRowId(FileEntry file) {
+        return file.hasRowId() && file.effectiveFirstRowId() < firstRowId;
     }
 
     private SnapshotInfo authorOf(FileEntry file) {
