@@ -105,7 +105,7 @@ final class Database implements Backend, AutoCloseable {
         } catch (RocksDBException e) {
             throw Disk.failure(directory, e);
         }
-        cache.update(compacted);
+        cache.update(compacted, this);
     }
 
     @Override

@@ -80,7 +80,12 @@ final class DiskBackend implements Backend {
 
     @Override
     public void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor) {
-        uncached.scan(space, from, to, visitor);
+        Database open = database;
+        if (open == null) {
+            uncached.scan(space, from, to, visitor);
+        } else {
+            open.cache.scan(space, from, to, visitor, uncached);
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.waybill.ledger.store;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,34 +11,59 @@ import org.jspecify.annotations.Nullable;
  * no longer than that database, so a restart, an install or a restore starts with nothing to be wrong about.
  *
  * <p>Its answers decide commands, so a wrong one could apply a key twice. Once {@link #update} has returned, each answer
- * is the one that the database would give. During a write it may still give the old ones, which {@link WriteBehind} hides.
+ * is the one that the database would give, but for expired notes that it has erased. During a write the answers may still
+ * be the old ones, which {@link WriteBehind} hides.
  */
 final class ReadCache {
+    /** A commit reads the tiny rows that the one before it wrote, so those are kept without having been read. */
+    private static final int TINY_VALUE_BYTES = 64;
+
     private final RowCache rows = new RowCache(Tuning.ROW_CACHE_BYTES);
+    private final RowCache notes = new RowCache(Tuning.ROW_CACHE_BYTES);
+    private final SparseRows sparse = new SparseRows(Tuning.SPARSE_ROWS_BYTES);
     private final Map<Space, PeriodFilters> filters = new ConcurrentHashMap<>();
 
     byte @Nullable [] get(Space space, byte[] key, View stored) {
         if (space == Space.ROWS) {
-            return rows.get(key, row -> stored.get(space, row));
+            return sparse.isAbsent(key) ? null : rows.get(key, _ -> readRow(key, stored));
         }
         PeriodFilters filter = filters.get(space);
-        return filter != null && filter.isAbsent(key) ? null : stored.get(space, key);
+        if (filter != null && filter.isAbsent(key)) {
+            return null;
+        }
+        return space == Space.NOTES ? notes.get(key, _ -> stored.get(space, key)) : stored.get(space, key);
     }
 
-    /** Follows changes that have just been stored. */
-    void update(List<Change> changes) {
+    void scan(Space space, byte[] from, byte @Nullable [] to, BiPredicate<byte[], byte[]> visitor, View stored) {
+        if (space == Space.ROWS && sparse.isEmpty(from, to)) {
+            return;
+        }
+        boolean[] found = {false};
+        stored.scan(space, from, to, (key, value) -> {
+            found[0] = true;
+            return visitor.test(key, value);
+        });
+        if (space == Space.ROWS && !found[0]) {
+            sparse.countMiss(from);
+        }
+    }
+
+    /** Follows changes that have just been stored, on the thread that stored them. Only rows are ever deleted. */
+    void update(List<Change> changes, View stored) {
         for (Change change : changes) {
             if (change.end != null) {
                 rows.clear();
             } else if (change.space == Space.ROWS) {
-                rows.update(change.hash, change.key, change.value);
-            } else {
-                PeriodFilters filter = filters.get(change.space);
-                if (filter != null) {
-                    filter.add(change.key);
-                }
+                rows.update(change, change.value != null && change.value.length <= TINY_VALUE_BYTES);
+            } else if (change.space == Space.NOTES) {
+                notes.update(change, false);
+            }
+            PeriodFilters filter = filters.get(change.space);
+            if (filter != null) {
+                filter.add(change.key);
             }
         }
+        sparse.update(changes, stored);
     }
 
     void startFiltering(Space space, PeriodFilters filter) {
@@ -55,5 +81,13 @@ final class ReadCache {
         if (filter != null) {
             filter.forgetBefore(before);
         }
+    }
+
+    private byte @Nullable [] readRow(byte[] key, View stored) {
+        byte[] value = stored.get(Space.ROWS, key);
+        if (value == null) {
+            sparse.countMiss(key);
+        }
+        return value;
     }
 }

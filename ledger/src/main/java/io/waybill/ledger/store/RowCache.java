@@ -7,16 +7,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The small rows that were read lately, present or absent, and the tiny ones that were written. Every request and
- * condition reads a few, and RocksDB takes over ten microseconds for each. Any thread may read. The writer reports each
- * change after storing it, and from then on the cache never answers with an earlier value.
+ * The small rows of one space that were used lately, present or absent. Every request and condition reads a few, and
+ * RocksDB takes over ten microseconds for each. Any thread may read. The writer reports each change after storing it, and
+ * from then on the cache never answers with an earlier value.
  */
 final class RowCache {
-    /** A commit reads the tiny rows that the one before it wrote, so those are kept without having been read. */
-    private static final int MAX_UNREAD_VALUE_BYTES = 64;
-
     private static final int SHARDS = 64;
-    private static final int FIRST_RING_BYTES = 4 * RowRing.MAX_ROW_BYTES;
+    private static final int FIRST_RING_BYTES = 2 * RowRing.MAX_ROW_BYTES;
 
     private final Shard[] shards = new Shard[SHARDS];
     private final int maxRingBytes;
@@ -32,9 +29,13 @@ final class RowCache {
         return shardOf(hash).get(hash, key, stored);
     }
 
-    /** Takes the value that a row has just been given, or null if it was deleted. */
-    void update(long hash, byte[] key, byte @Nullable [] value) {
-        shardOf(hash).update(hash, key, value);
+    /**
+     * Follows the put or deletion of one key.
+     *
+     * @param admit whether to keep the row even if it is not cached yet
+     */
+    void update(Change change, boolean admit) {
+        shardOf(change.hash).update(change, admit);
     }
 
     void clear() {
@@ -79,13 +80,13 @@ final class RowCache {
             return value;
         }
 
-        void update(long hash, byte[] key, byte @Nullable [] value) {
+        void update(Change change, boolean admit) {
             lock.lock();
             try {
                 updates++;
-                int slot = ring.find(hash, key);
-                if (slot != RowRing.NOT_FOUND || (value != null && value.length <= MAX_UNREAD_VALUE_BYTES)) {
-                    put(slot, hash, key, value);
+                int slot = ring.find(change.hash, change.key);
+                if (slot != RowRing.NOT_FOUND || admit) {
+                    put(slot, change.hash, change.key, change.value);
                 }
             } finally {
                 lock.unlock();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowRing {
     static final int NOT_FOUND = -1;
-    static final int MAX_ROW_BYTES = 2048;
+    static final int MAX_ROW_BYTES = 4096;
 
     /** The length of an absent row's value. */
     private static final short ABSENT = -1;

@@ -20,12 +20,14 @@ final class Tuning {
     private static final long MIB = 1 << 20;
     private static final long HEAP = Runtime.getRuntime().maxMemory();
 
-    /** This and the filters share a sixteenth of the heap. */
-    static final long ROW_CACHE_BYTES = Math.min(256 * MIB, HEAP / 64);
+    /** Rows and notes each have a cache of this size. With the two below, they take under a sixteenth of the heap. */
+    static final long ROW_CACHE_BYTES = Math.min(128 * MIB, HEAP / 128);
+
+    static final long SPARSE_ROWS_BYTES = Math.min(32 * MIB, HEAP / 384);
 
     /** At 4,000 commits a second, the upper limits hold the key records of 40 minutes and all notes. */
     static final Map<Space, Long> FILTER_BYTES =
-            Map.of(Space.KEYS, Math.min(16 * MIB, HEAP / 256), Space.NOTES, Math.min(768 * MIB, HEAP / 24));
+            Map.of(Space.KEYS, Math.min(16 * MIB, HEAP / 512), Space.NOTES, Math.min(768 * MIB, HEAP / 24));
 
     /** The Raft log stands in for RocksDB's own, so all spaces must be flushed at one and the same position. */
     static final DBOptions DATABASE = BackgroundWrites.pace(new DBOptions())

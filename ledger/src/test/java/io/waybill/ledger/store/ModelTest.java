@@ -241,7 +241,7 @@ class ModelTest {
 
     /** Some are too large to be cached as they are written, and some to be cached at all. */
     private byte[] value() {
-        byte[] value = new byte[new int[] {0, 0, 1, 1, 1, 1, 100, 2100}[random.nextInt(8)]];
+        byte[] value = new byte[new int[] {0, 0, 1, 1, 1, 1, 100, 4200}[random.nextInt(8)]];
         Arrays.fill(value, (byte) random.nextInt(3));
         return value;
     }

@@ -51,7 +51,7 @@ class RowCacheTest {
             if (random.nextInt(5) == 0) {
                 batch.delete(Space.ROWS, key);
             } else {
-                batch.put(Space.ROWS, key, bytes(random.nextInt(random.nextInt(9) == 0 ? 3000 : 100), random));
+                batch.put(Space.ROWS, key, bytes(random.nextInt(random.nextInt(9) == 0 ? 5000 : 100), random));
             }
             stored.write(batch);
             update(cache, batch);
@@ -101,6 +101,6 @@ class RowCacheTest {
     }
 
     private static void update(RowCache cache, Batch batch) {
-        batch.changes().forEach(change -> cache.update(change.hash, change.key, change.value));
+        batch.changes().forEach(change -> cache.update(change, change.hash % 2 == 0));
     }
 }

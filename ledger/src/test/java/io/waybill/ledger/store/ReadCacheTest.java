@@ -1,0 +1,58 @@
+package io.waybill.ledger.store;
+
+import static io.waybill.ledger.store.Driver.EPOCH;
+import static io.waybill.ledger.store.Driver.bytes;
+import static io.waybill.ledger.store.Driver.edits;
+import static io.waybill.ledger.store.Driver.key;
+import static io.waybill.ledger.store.Driver.keyed;
+import static io.waybill.ledger.store.Driver.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Verdict;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the caches spare RocksDB. {@link ModelTest} checks that their answers are right. */
+class ReadCacheTest {
+    private static final int COMMITS = 2000;
+
+    private final Random random = new Random(1);
+
+    @Test
+    void aWarmCommitAndItsLoadSeldomReadRocksDb(@TempDir Path directory) {
+        try (Store store = Store.open(directory)) {
+            Driver log = new Driver(store);
+            log.apply(edits(put("Dlocked", ""), put("fname-lost", ""), new Edit.Note(bytes("census"), new byte[500])));
+            loadAndCommit(log);
+            store.raiseFormat(); // This waits for the writer.
+            long before = store.stats().reads();
+
+            loadAndCommit(log);
+
+            assertThat(store.stats().reads() - before).isLessThan(COMMITS / 10);
+        }
+    }
+
+    private void loadAndCommit(Driver log) {
+        for (int n = 0; n < COMMITS; n++) {
+            String table = "table" + n % 200;
+            byte[] file = bytes("D" + random.nextLong());
+            Condition neverRenamed = new Condition.Empty(bytes("f" + table + "/"), bytes("f" + table + "0"));
+            assertThat(neverRenamed.holds(log.replica.rows())).isTrue();
+            assertThat(log.replica.rows().note(file)).isNull();
+            assertThat(log.replica.rows().note(bytes("census"))).hasSize(500);
+            log.replica.rows().get(bytes(table));
+            Command commit = new Command(
+                    keyed(key(EPOCH, random)).claim(),
+                    List.of(new Condition.Absent(file)),
+                    List.of(put(table, "head " + n), new Edit.Note(file, new byte[8])));
+            assertThat(log.apply(commit)).isEqualTo(new Verdict.Applied());
+        }
+    }
+}
