@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class Pile {
     /** A scan may look into every batch. At the peak this many are the work of a quarter of a second. */
-    private static final int MAX_BATCHES = 64;
+    static final int MAX_BATCHES = 64;
 
     private static final int MAX_CHANGES = 16_384;
     private static final int MAX_BYTES = 4 << 20;

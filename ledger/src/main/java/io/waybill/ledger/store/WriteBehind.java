@@ -24,13 +24,21 @@ final class WriteBehind implements Backend, AutoCloseable {
     private record Piles(Pile older, Pile filling) {}
 
     private final DiskBackend disk;
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().daemon().name("ledger-writer").factory());
+    private final ExecutorService writer;
     private volatile Piles piles = new Piles(new Pile(), new Pile());
     private CompletableFuture<?> written = CompletableFuture.completedFuture(null);
 
     WriteBehind(DiskBackend disk) {
+        this(
+                disk,
+                Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("ledger-writer").factory()));
+    }
+
+    /** Takes an executor of one thread, which it closes in the end. */
+    WriteBehind(DiskBackend disk, ExecutorService writer) {
         this.disk = disk;
+        this.writer = writer;
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -19,6 +21,35 @@ class WriteBehindTest {
     private static final long COMMANDS = 20_000;
 
     private final AtomicLong applied = new AtomicLong();
+
+    @Test
+    void readsShowAPileThatTheWriterHasYetToStore(@TempDir Path directory) {
+        ExecutorService writer = Executors.newSingleThreadExecutor();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        writer.execute(release::join);
+        DiskBackend disk = new DiskBackend(directory);
+        WriteBehind writes = new WriteBehind(disk, writer);
+        try {
+            disk.write(putting("table/deleted", "stored"));
+            Batch deletion = putting("table/added", "older");
+            deletion.delete(Space.ROWS, bytes("table/deleted"));
+            writes.write(deletion);
+            for (int n = 1; n <= Pile.MAX_BATCHES; n++) {
+                writes.write(putting("other", "" + n));
+            }
+
+            assertThat(disk.get(Space.ROWS, bytes("table/added"))).isNull();
+            assertThat(writes.get(Space.ROWS, bytes("table/added"))).isEqualTo(bytes("older"));
+            assertThat(writes.get(Space.ROWS, bytes("table/deleted"))).isNull();
+            assertThat(writes.get(Space.ROWS, bytes("other"))).isEqualTo(bytes("" + Pile.MAX_BATCHES));
+            assertThat(tableValues(writes)).containsExactly(bytes("older"));
+            assertThat(writes.frozen(WriteBehindTest::tableValues)).containsExactly(bytes("older"));
+        } finally {
+            release.complete(null);
+            writes.close();
+            disk.close();
+        }
+    }
 
     /** Command n sets a counter to n, and replaces row n - 1 of a list with row n. */
     @Test
@@ -40,6 +71,18 @@ class WriteBehindTest {
             }
             readers.forEach(CompletableFuture::join);
         }
+    }
+
+    private static Batch putting(String key, String value) {
+        Batch batch = new Batch();
+        batch.put(Space.ROWS, bytes(key), bytes(value));
+        return batch;
+    }
+
+    private static List<byte[]> tableValues(View view) {
+        List<byte[]> values = new ArrayList<>();
+        view.scan(Space.ROWS, bytes("table/"), bytes("table0"), (_, value) -> values.add(value));
+        return values;
     }
 
     private void apply(Driver log, long n) {
