@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch has a run of several snapshots only if it has the last of them, and cannot take it on top of a part. */
 class HalfRunsTest extends OnOneTable {
@@ -229,14 +230,27 @@ class HalfRunsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "An earlier release recorded such a pick as the whole run, and its snapshot has expired",
+            withExceptions = AssertionError.class)
+    void aRunThatAnEarlierReleasePickedWithoutItsMiddleSnapshotIsNotDone() {
+        land(Prepared.of(table, draft -> IntStream.range(0, 3).forEach(_ -> append(draft, 1, "audit"))));
+        List<Long> parts = SnapshotUtil.ancestorIds(table.snapshot("audit"), table::snapshot);
+        table.newAppend().commit();
+        table.manageSnapshots().cherrypick(parts.get(2)).commit();
+        table.manageSnapshots().cherrypick(parts.get(0)).commit();
+        long pick = table.currentSnapshot().snapshotId();
+        table.newAppend().commit();
+        expire(List.of(pick));
+        forgetRecords("picked alone");
+
+        assertCannotTell(run(1));
+    }
+
+    @Test
     void aPartThatAnEarlierReleaseDidNotRecordIsNotMadeTwice() {
         Snapshot last = inTwoSnapshots(1);
-        long tableId = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
-        List<Edit> parts = Stream.of(RowKind.RUN, RowKind.HIGHEST_RUN)
-                .map(kind -> kind.of(tableId).tag(0).text("").text("nightly\0 (in part)"))
-                .<Edit>map(key -> new Edit.DeleteRange(key.pack(), key.packEnd()))
-                .toList();
-        catalog.ledger.propose(new Command(null, List.of(), parts)).join();
+        forgetRecords("in part");
         moveMain(last.parentId());
 
         assertCannotTell(run(1));
@@ -296,6 +310,16 @@ class HalfRunsTest extends OnOneTable {
         catalog.advance(Duration.ofHours(30));
 
         assertCannotTell(run(1));
+    }
+
+    /** Removes the records under one of the writer's derived names, which earlier releases did not make. */
+    private void forgetRecords(String derived) {
+        long tableId = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+        List<Edit> parts = Stream.of(RowKind.RUN, RowKind.HIGHEST_RUN)
+                .map(kind -> kind.of(tableId).tag(0).text("").text("nightly\0 (" + derived + ")"))
+                .<Edit>map(key -> new Edit.DeleteRange(key.pack(), key.packEnd()))
+                .toList();
+        catalog.ledger.propose(new Command(null, List.of(), parts)).join();
     }
 
     /** Returns the second. */
