@@ -294,6 +294,36 @@ class BrokenSnapshotsTest extends OnOneTable {
                 .doesNotContain(first.snapshotId());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"register", "undrop", "restore"})
+    void aSinkStillFindsItsLastCommitOnMainWhenALaterOneWasRolledBack(String how) {
+        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        Snapshot between = append(Map.of());
+        Snapshot head = append(Map.of());
+        append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 8}"));
+        table.manageSnapshots().rollbackTo(head.snapshotId()).commit();
+        catalog.io.deleteFile(between.manifestListLocation());
+
+        bringBack(how);
+
+        assertThat(SnapshotUtil.currentAncestors(table)).containsExactly(head, between, last);
+    }
+
+    @Test
+    void aSinkKeepsNoBrokenSnapshotOfABranchThatLacksItsCommits() {
+        Snapshot fork = append(Map.of());
+        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        table.manageSnapshots().createBranch("sink", last.snapshotId()).commit();
+        table.manageSnapshots().rollbackTo(fork.snapshotId()).commit();
+        Snapshot broken = append(Map.of());
+        Snapshot head = append(Map.of());
+        catalog.io.deleteFile(broken.manifestListLocation());
+
+        bringBack("restore");
+
+        assertThat(table.snapshots()).containsExactly(fork, last, head);
+    }
+
     /** The catalog's expiry deletes its own manifests, and no list that a writer wrote. */
     @Test
     void aRestoredClusterServesNoTableWhoseCurrentSnapshotLacksAManifest() {

@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsPrefixOperations;
@@ -139,6 +140,35 @@ class TableChecksTest extends OnOneTable {
                 dropAndUndrop();
             }
         };
+
+        assertThat(load()).isEqualTo(422);
+    }
+
+    @Test
+    void aCommitThatLandsDuringTheSearchCostsMainNoHistory() {
+        Snapshot first = table.currentSnapshot();
+        Snapshot abandoned = land(Prepared.append(table, Lake.file(table))).snapshot();
+        table.manageSnapshots().rollbackTo(first.snapshotId()).commit();
+        Prepared late = Prepared.append(table, Lake.file(table));
+        catalog.io.deleteFile(abandoned.manifestListLocation());
+
+        restoreAndLandDuringTheSearch(late);
+
+        assertThat(catalog.load(NAME.name()).snapshots())
+                .extracting(Snapshot::snapshotId)
+                .containsExactly(first.snapshotId(), late.snapshot().snapshotId());
+    }
+
+    @Test
+    void aRollbackThatLandsDuringTheSearchIsSearchedToo() {
+        DataFile lost = Lake.file(table);
+        long broken = land(Prepared.append(table, lost)).snapshot().snapshotId();
+        table.newDelete().deleteFile(lost).commit();
+        Prepared late =
+                Prepared.of(table, it -> it.manageSnapshots().rollbackTo(broken).commit());
+        catalog.io.deleteFile(lost.location());
+
+        restoreAndLandDuringTheSearch(late);
 
         assertThat(load()).isEqualTo(422);
     }
@@ -271,6 +301,21 @@ class TableChecksTest extends OnOneTable {
             }
         };
         return storage;
+    }
+
+    /** It lands through a node that takes the table for checked, as one that lags or runs an earlier release does. */
+    private void restoreAndLandDuringTheSearch(Prepared late) {
+        Catalog unaware = catalog.owner;
+        restore(catalog.io);
+        AtomicBoolean sent = new AtomicBoolean();
+        catalog.beforeRead = location -> {
+            if (location.equals(live.location()) && !sent.getAndSet(true)) {
+                Request request = catalog.request(
+                        Operation.COMMIT_TABLE, NAME.name(), late.request().toString());
+                CompletableFuture.runAsync(() -> TestCatalog.metadata(unaware.handle(request)), system)
+                        .join();
+            }
+        };
     }
 
     private void dropAndUndrop() {

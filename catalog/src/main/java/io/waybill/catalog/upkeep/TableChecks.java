@@ -18,10 +18,12 @@ import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.register.BrokenSnapshots;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.SnapshotInfo;
@@ -37,6 +39,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +82,22 @@ public final class TableChecks {
     private record Finding(@Nullable String missingFile) {}
 
     private record Failure(long version, String missingFile) {}
+
+    /** What a search has found holds only for the refs that it saw, and a node that lags may have let a commit move one. */
+    private record IfRefsStay(Map<String, SnapshotRef> searched, BrokenSnapshots broken) implements Change {
+        @Override
+        public void applyTo(Draft draft, Uploads uploads) {
+            if (!draft.refs().equals(searched)) {
+                throw new TableSearch.GaveUp();
+            }
+            broken.applyTo(draft, uploads);
+        }
+
+        @Override
+        public boolean needsFile() {
+            return broken.needsFile();
+        }
+    }
 
     public TableChecks(Ledger ledger, Pipeline pipeline, Warehouse warehouse, WorkingMemory memory, Waits waits) {
         this.ledger = ledger;
@@ -228,7 +247,7 @@ public final class TableChecks {
         BrokenSnapshots broken = new BrokenSnapshots(snapshots(table), lackingFiles, ledger.now());
         String file = table.head().file();
         // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
-        Change change = broken.isEmpty() ? (_, _) -> {} : broken;
+        Change change = broken.isEmpty() ? (_, _) -> {} : new IfRefsStay(table.refs(), broken);
         if (!broken.isEmpty() || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
             TableState mended = pipeline.maintain(table.id(), change, basis.conditions());
             if (mended == null) {

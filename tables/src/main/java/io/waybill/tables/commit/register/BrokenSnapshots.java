@@ -10,14 +10,12 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
@@ -28,23 +26,27 @@ import org.jspecify.annotations.Nullable;
  * Expires the snapshots that a search found to lack files, in a table that has come back.
  *
  * <p>What a ref reaches only through such a snapshot goes with it, be that a parent or a cherry-pick's source. Before
- * 1.10, Iceberg's expiry takes a snapshot behind a gap for rolled back, and deletes its live files. The chain back to a
- * sink's last commit stays, as in {@link Expiry}, or the sink might make that commit again.
+ * 1.10, Iceberg's expiry takes a snapshot behind a gap for rolled back, and deletes its live files. A branch's chain back to a
+ * sink's last commit on it stays, as in {@link Expiry}, or the sink might make that commit again.
  */
 public final class BrokenSnapshots implements Change {
-    /** Newest first, so that each comes before those that it leads to. */
-    private final Deque<Link> history = new ArrayDeque<>();
+    /** By id and oldest first, so that each comes after those that it leads to. */
+    private final SequencedMap<Long, Link> history = new LinkedHashMap<>();
 
-    private final Set<Long> broken = new HashSet<>();
+    private final Set<Long> broken;
 
-    /** The broken ones that are no older than a sink's last commit, and so stay if a ref reaches them. */
-    private final Set<Long> sinksMayNeed = new HashSet<>();
+    /** Those that have a commit in the history. */
+    private final Set<String> sinks = new HashSet<>();
 
+    /** @param sinks those that take it for a commit of their own */
     private record Link(
-            long id, @Nullable Long parentId, @Nullable Long sourceId) {
-        static Link of(SnapshotInfo snapshot) {
+            long id, @Nullable Long parentId, @Nullable Long sourceId, List<String> sinks) {
+        static Link of(SnapshotInfo snapshot, long nowMillis) {
             return new Link(
-                    snapshot.id(), snapshot.parentId(), snapshot.count(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP));
+                    snapshot.id(),
+                    snapshot.parentId(),
+                    snapshot.count(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP),
+                    List.copyOf(sinksOf(snapshot, nowMillis).toList()));
         }
 
         void addTargetsTo(Set<Long> snapshots) {
@@ -54,21 +56,11 @@ public final class BrokenSnapshots implements Change {
 
     /** @param snapshots all of the table's, oldest first */
     public BrokenSnapshots(Stream<SnapshotInfo> snapshots, Set<Long> lackingFiles, long nowMillis) {
-        if (lackingFiles.isEmpty()) {
-            return;
+        broken = lackingFiles;
+        if (!broken.isEmpty()) {
+            snapshots.forEachOrdered(snapshot -> history.put(snapshot.id(), Link.of(snapshot, nowMillis)));
+            history.values().forEach(snapshot -> sinks.addAll(snapshot.sinks));
         }
-        List<Long> found = new ArrayList<>();
-        Map<String, Integer> foundBeforeLastCommit = new HashMap<>();
-        snapshots.forEachOrdered(snapshot -> {
-            sinksOf(snapshot, nowMillis).forEach(sink -> foundBeforeLastCommit.put(sink, found.size()));
-            history.addFirst(Link.of(snapshot));
-            if (lackingFiles.contains(snapshot.id())) {
-                found.add(snapshot.id());
-            }
-        });
-        broken.addAll(found);
-        int free = foundBeforeLastCommit.values().stream().reduce(found.size(), Math::min);
-        sinksMayNeed.addAll(found.subList(free, found.size()));
     }
 
     public boolean isEmpty() {
@@ -84,11 +76,15 @@ public final class BrokenSnapshots implements Change {
     public void applyTo(Draft draft, Uploads uploads) {
         Set<Long> named =
                 draft.refs().values().stream().map(SnapshotRef::snapshotId).collect(toSet());
+        Set<Long> neededBySinks = new HashSet<>();
+        draft.refs().values().stream()
+                .filter(SnapshotRef::isBranch)
+                .forEach(branch -> neededBySinks.addAll(brokenThatSinksPass(branch.snapshotId())));
         Set<Long> reached = new HashSet<>(named);
         Set<Long> cutOff = new HashSet<>();
         List<Long> going = new ArrayList<>();
-        for (Link snapshot : history) {
-            boolean mayStay = !broken.contains(snapshot.id) || sinksMayNeed.contains(snapshot.id);
+        for (Link snapshot : history.reversed().values()) {
+            boolean mayStay = !broken.contains(snapshot.id) || neededBySinks.contains(snapshot.id);
             if (named.contains(snapshot.id) || (reached.contains(snapshot.id) && mayStay)) {
                 snapshot.addTargetsTo(reached);
             } else if (broken.contains(snapshot.id) || cutOff.contains(snapshot.id)) {
@@ -97,6 +93,25 @@ public final class BrokenSnapshots implements Change {
             }
         }
         draft.removeSnapshots(going.reversed());
+    }
+
+    /** A sink walks back from its branch's head, so a later commit of its that the branch lacks does not count. */
+    private List<Long> brokenThatSinksPass(long headId) {
+        Set<String> met = new HashSet<>();
+        List<Long> passed = new ArrayList<>();
+        int needed = 0;
+        Link at = history.get(headId);
+        // The count of steps ends a walk through parents that form a cycle, as those of a registered file may.
+        for (int steps = 0; at != null && met.size() < sinks.size() && steps < history.size(); steps++) {
+            if (broken.contains(at.id)) {
+                passed.add(at.id);
+            }
+            if (met.addAll(at.sinks)) {
+                needed = passed.size();
+            }
+            at = history.get(at.parentId);
+        }
+        return passed.subList(0, needed);
     }
 
     private static Stream<String> sinksOf(SnapshotInfo snapshot, long nowMillis) {
