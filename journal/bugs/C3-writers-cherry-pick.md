@@ -4,6 +4,6 @@
 - **Showed:** under `asWriter`, the rerun threw `CherrypickAncestorCommitException`. So did any step of a transaction that failed before the first one that adds a snapshot.
 - **Cause:** the client asked the catalog for the writer's run only on behalf of appends, overwrites, deletes and rewrites.
 - **Fix:** it asks for a cherry-pick too, and on main for a transaction that has no such step yet.
-- **Test:** `HonestOutcomesTest.theRerunOfAWritersCherryPickIsNotCleanable`, `norIsAWritersStepThatComesBeforeItsFirstSnapshot`.
+- **Test:** `HonestOutcomesTest.theRerunOfAWritersCherryPickIsNotCleanable`, `theRerunOfAStepBeforeAWritersFirstSnapshotIsNotCleanable`.
 - **Also:** such a rerun's `addColumn` threw `IllegalArgumentException`, and now says that the run has landed (`aWritersRerunThatFindsItsColumnSaysSo`).
 - **Cost:** such a failure takes two writes.

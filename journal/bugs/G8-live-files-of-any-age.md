@@ -8,7 +8,7 @@
   `OldFiles`, `LargeGains`, `LiveFiles`, the notes of gains and the unplaced files of a register are gone.
 - **Considered:** a row for each file. It needs a collector that knows every branch and old snapshot, and still a backfill for old tables and registers.
   A file's time in storage proves nothing, since a rerun may write the same name again.
-- **Tests:** `OldFilesTest`, `ForgottenGuardsTest.aLiveFileThatLandedOverADayAgo`, `FileGuardLimitsTest.soDoesOneOfOverHalfAMillion`, and those in `CleanUpStatusTest` that
+- **Tests:** `OldFilesTest`, `ForgottenGuardsTest.aLiveFileThatLandedOverADayAgo`, `FileGuardLimitsTest.aFastForwardOfOverHalfAMillionFilesGuardsThemAll`, and those in `CleanUpStatusTest` that
   begin `aFileThatLandedOverADayAgo`. `aTableThatIsTooLargeToSearchMayHaveAnyFile` asserted the old bound, and became `aLargeTableTellsItsOldFilesFromOthers`.
   The simulation's planted `FORGOTTEN_NOTES` now spares censuses, without which no commit lands to be caught.
 - **Cost:** each table that changes has its manifests read once a day, and after a rollback or a register. The first commit after the upgrade, or after an idle day,

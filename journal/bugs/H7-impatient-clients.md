@@ -16,4 +16,4 @@
 - **Still open:** the script held in one of two runs, on a machine with a load of about 150. It puts three nodes on one core. In the other run, 700
   clients that reconnect twice a second still held the cluster at 2 commits a second, against 10 before the burst.
   At `782a308` it held in three runs of three, with 403 to 512 clients, and was back at its usual rate within 35 s.
-  `ThrottleTest.soDoesOneThatCanAnswerOnlyThreeInTime`, expected to fail, shows one way to stay down. It is not known to be that run's.
+  `ThrottleTest.aNodeThatCanAnswerOnlyThreeInTimeTakesOnFewEnough`, expected to fail, shows one way to stay down. It is not known to be that run's.

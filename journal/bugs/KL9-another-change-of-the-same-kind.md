@@ -5,7 +5,7 @@
 - **Cause:** the client compared only the table and the operation. The key's record said no more.
 - **Fix:** the client hashes each thing that a change asks for, and sends the hashes in `Waybill-Intent`. The record keeps them, and a rebuild must ask for a subset.
   For a writer, the catalog already compared everything but filters and deleted files, so the snapshot's summary carries the hashes of those.
-- **Test:** `HonestOutcomesTest.norIsAnotherPropertyUnderALandedKey` and the three after it.
+- **Test:** `HonestOutcomesTest.anotherPropertyUnderALandedKeyIsNotCalledDone` and the three after it.
 - **Cost:** a commit under the application's own `Commit` has a record that is longer by 8 bytes a hash, and one more. A rerun that comes to another value, such as a
   counter or a time in a property, now throws `AlreadyCommittedException`. That exception is true of both cases, and tells nobody to write again.
 - **Rejected:** one hash of the whole change, since a rerun skips the steps that it finds done. Looking at the table instead, since a later commit may have set the property again.
@@ -24,7 +24,7 @@
 - **Fix:** one rule: a rebuild makes the landed change's steps, in order, and may leave some out. Each step has a digest (`StepDigests`), and over 64 have one for all.
   A writer's snapshots state its writes in `waybill.writer-steps`. The catalog keeps their hashes among the run's extras, and answers 422 to a repeat with another (`WriterSteps`).
   The Python client states them too.
-- **Test:** `OtherChangesTest`, all 17 of which failed before; `HonestOutcomesTest.norIsAnOverwriteOfAllRowsUnderAnAppendsNumber`; `test_another_change_under_a_landed_number_is_not_called_done` and the next.
+- **Test:** `OtherChangesTest`, all 17 of which failed before; `HonestOutcomesTest.anOverwriteOfAllRowsUnderAnAppendsNumberIsNotCalledDone`; `test_another_change_under_a_landed_number_is_not_called_done` and the next.
 - **Cost:** a writer's snapshot has one more summary property, and a run that is no single append keeps 8 bytes a step, and 8 more. These honest reruns now throw
   `AlreadyCommittedException`, with the receipt: one that uses another kind of update, such as an append for a row delta; part of a change with over 64 steps; and any but a plain
   append whose first run came from an earlier client, or whose record has lapsed.

@@ -11,7 +11,7 @@
 | An overwrite without a filter passed for one with it | A rebuild could leave the filter out | It is part of the write's digest | `anOverwriteWithoutTheFilter` |
 | One step's removal passed for another's | Its digest named no branch | It does | `aDeleteThatWasMadeOnAnotherBranch` |
 | Python's `delete_by_predicate` stated no filter | Only `delete` did | Only the very snapshot matches | `test_a_delete_by_predicate_of_other_files_is_not_called_done` |
-| New: a writer's rerun that left out a write threw | Every write was numbered by those before it | Only those that remove rows are | `butARerunMayLeaveOutAWrite` |
+| New: a writer's rerun that left out a write threw | Every write was numbered by those before it | Only those that remove rows are | `aRerunMayLeaveOutAWrite` |
 | New: the rerun of Spark's copy-on-write UPDATE threw | Its empty set of files counted as a removal | Each file counts | `aRerunMayFindNoFilesToReplace` |
 | A transaction's rerun was cleanable if its run was only staged, or its first branch had been reset | The run was looked for only on refs, and only where the steps so far went | Until the commit, it is looked for on every branch, and among snapshots that main never had | `RunsElsewhereTest` |
 

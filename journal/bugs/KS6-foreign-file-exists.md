@@ -6,6 +6,6 @@
 - **Fix:** an append's own paths are checked first, and a missing foreign file gets the same 403 as one that exists.
 - **Test:** `ConfinedWritersTest`.
 - **Wrong at first:** a commit that named the file in a manifest and had a second fault got 403 if the file was missing, and the other fault's status if not.
-  A failed look for files now refuses a commit only once its manifests' paths have been checked (`alsoInACommitThatHasAnotherFault`,
-  `alsoInAnAppendOfAManifestThatHasAnotherFault`).
+  A failed look for files now refuses a commit only once its manifests' paths have been checked (`aCommitWithAnotherFaultDoesNotShowWhetherAForeignFileExists`,
+  `anAppendOfAFaultyManifestDoesNotShowWhetherAForeignFileExists`).
 - **Left:** the catalog still looks for the file, so the time of an answer may differ. That was not measured.

@@ -7,5 +7,5 @@
 - **Test:** `RoutingTest.aReplyOfAFewMegabytesWhoseOwnerDiesInTheMiddleComesWholeFromTheNext`, `LargeReplyTest`.
 - **Cost:** such a reply begins later, and takes its size in buffers on the forwarding node.
 - **With full buffers** it could still be cut. Holding it all the same would leave the heap without a bound, a 503 would fail every such commit for clients that do not resend, and a replay
-  need not have the same bytes. So the rest now waits in a temporary file (`Spool`), and `LargeReplyTest.andIfItDoesNot` passes.
+  need not have the same bytes. So the rest now waits in a temporary file (`Spool`), and `LargeReplyTest.aReplyComesWholeThoughItDoesNotFitTheNodesBuffers` passes.
 - **Its cost:** up to 1 GiB of the JVM's temporary directory. Past that, or if the directory takes no more, the reply is passed on as it comes, and an owner's death makes it a lost reply.

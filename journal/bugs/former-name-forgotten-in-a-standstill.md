@@ -4,5 +4,5 @@
 - **Showed:** after a standstill of the log, an append without a UUID got 404 for a file of a dropped table. Its sender may then delete a file that an undrop needs.
 - **Cause:** a standstill prolongs a drop's day, but `Janitor` forgot the former name after 25 hours all the same.
 - **Fix:** it prolongs those hours too.
-- **Test:** `AfterAStandstillTest.andMeanwhileItsFilesGetNoStatusAtWhichClientsDeleteThem`.
+- **Test:** `AfterAStandstillTest.filesOfADropThatCanBeUndoneGetNoStatusAtWhichClientsDeleteThem`.
 - **Cost:** one scan of the standstills' rows in each sweep.

@@ -9,7 +9,7 @@
   - Each change of members moves tables to a node that does not know who has lost, and that starts with a turn of 150 ms.
 - **Fix** of the first three: a lapsed table is taken again, and all turns start together. A transaction's later loads say nothing about its pace. A lapse is forgiven when the commit arrives.
 - **Rejected:** holding the first turn for the whole wait, which would pass one table's line on to another's appends. The hold doubles only after a lapse.
-- **Tests:** `TurnsTest.aTransactionGetsATableBackThatLapsedWhileItWaitedForTheNext`, `soDoesASlowTransaction` and `aLapseDoesNotCountIfTheLateCommitLands`. `RunbookTest` is unchanged.
+- **Tests:** `TurnsTest.aTransactionGetsATableBackThatLapsedWhileItWaitedForTheNext`, `aSlowTransactionLandsByItsThirdAttempt` and `aLapseDoesNotCountIfTheLateCommitLands`. `RunbookTest` is unchanged.
 - **Measured** in three starved runs each, at load averages that varied from 40 to 190, so they compare poorly:
 
   | Code | Transactions | With four attempts or more | Turns refused for debt | Runs in which a commit gave up |

@@ -32,7 +32,7 @@ class AfterAStandstillTest {
     }
 
     @Test
-    void andMeanwhileItsFilesGetNoStatusAtWhichClientsDeleteThem() {
+    void filesOfADropThatCanBeUndoneGetNoStatusAtWhichClientsDeleteThem() {
         purge();
         standStill(26);
         pass(23);

@@ -46,7 +46,7 @@ class ConfinedWritersTest extends OnOneTable {
     }
 
     @Test
-    void norDoesItLearnTheFilesOfATableWhoseUuidItAsserts() {
+    void anAppendLearnsNoFilesOfAForeignTableWhoseUuidItAsserts() {
         ObjectNode append = appendOfTheirManifest();
         append.putArray("requirements")
                 .addObject()
@@ -141,7 +141,7 @@ class ConfinedWritersTest extends OnOneTable {
     }
 
     @Test
-    void alsoInACommitThatHasAnotherFault() {
+    void aCommitWithAnotherFaultDoesNotShowWhetherAForeignFileExists() {
         ObjectNode commit = Prepared.append(table, theirs).request();
         snapshotIn(commit).put("schema-id", 99);
         // After one failed check, the next ones end before their commits are built.
@@ -158,7 +158,7 @@ class ConfinedWritersTest extends OnOneTable {
     }
 
     @Test
-    void alsoInAnAppendOfAManifestThatHasAnotherFault() throws IOException {
+    void anAppendOfAFaultyManifestDoesNotShowWhetherAForeignFileExists() throws IOException {
         ManifestWriter<DataFile> writer =
                 ManifestFiles.write(2, table.spec(), catalog.io.newOutputFile(table.location() + "/guess.avro"), null);
         try (writer) {

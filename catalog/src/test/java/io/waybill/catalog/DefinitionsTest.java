@@ -94,7 +94,7 @@ class DefinitionsTest extends OnOneTable {
     }
 
     @Test
-    void butNotWhileOneOfItsSnapshotsUsesThem() {
+    void aTransactionCannotRemoveASpecThatOneOfItsSnapshotsUses() {
         land(Prepared.append(table, Lake.file(table)));
         ObjectNode request = Prepared.of(table, draft -> {
                     draft.updateSpec().addField("part").commit();
@@ -221,7 +221,7 @@ class DefinitionsTest extends OnOneTable {
     }
 
     @Test
-    void soIsASnapshotThatWould() {
+    void aSnapshotThatWouldSpoilTheTableIsRefused() {
         Map<String, Consumer<ObjectNode>> edits = Map.of(
                 "operation", it -> it.withObjectProperty("summary").put("operation", "APPEND"),
                 "total-records", it -> it.withObjectProperty("summary").put("total-records", "many"),

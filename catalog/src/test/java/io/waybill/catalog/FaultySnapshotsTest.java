@@ -217,7 +217,7 @@ class FaultySnapshotsTest {
     }
 
     @Test
-    void norOneOfNoSize() {
+    void anEmptyObjectIsRefusedThoughItsStatedSizeIsZero() {
         catalog.io.addFile(first.location(), new byte[0]);
         DataFile empty = DataFiles.builder(table.spec())
                 .copy(first)

@@ -60,7 +60,7 @@ class FileGuardLimitsTest extends OnOneTable {
     }
 
     @Test
-    void soDoesOneOfOverHalfAMillion() {
+    void aFastForwardOfOverHalfAMillionFilesGuardsThemAll() {
         stageOldFile();
         for (int i = 0; i < 25; i++) {
             stage(table, Lake.files(table, 20_000));
@@ -98,7 +98,7 @@ class FileGuardLimitsTest extends OnOneTable {
     }
 
     @Test
-    void butNotThoseWhoseRowsWereThenDeletedThere() {
+    void aFastForwardFreesCompactedFilesWhoseRowsWereDeletedOnTheBranch() {
         stageOldFile();
         table.newDelete().toBranch("audit").deleteFile(compact(old)).commit();
         compact(stagedFile());

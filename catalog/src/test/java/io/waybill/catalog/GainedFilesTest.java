@@ -130,7 +130,7 @@ class GainedFilesTest extends OnOneTable {
     }
 
     @Test
-    void butItCanAddOneThatThisDiscards() {
+    void aRequestThatRollsBackCanAddAFileThatTheRollbackDiscards() {
         long before = lands(a, "main");
         long staged = lands(b, "main");
         table.refresh();
@@ -266,7 +266,7 @@ class GainedFilesTest extends OnOneTable {
     }
 
     @Test
-    void norThatOfAForkWhoseOtherChildHasExpired() {
+    void noSnapshotTakesTheIdOfAForkWhoseOtherChildHasExpired() {
         long fork = lands(a, "main");
         update(branch("side", fork));
         long child = lands(b, "main");

@@ -21,7 +21,7 @@ class KeysOfTheFirstReleaseTest {
             Keys.mint(catalog.ledger.now() + Duration.ofMinutes(4).toMillis(), new Random(1));
 
     @Test
-    void oneFromAFastClockAnswersForADayAndIsNeverTakenForUnseen() {
+    void aKeyFromAFastClockAnswersForADayAndIsNeverTakenForUnseen() {
         // An open cluster records a key as it is sent.
         long mask = Hashing.sha256().hashString(OLD.name(), UTF_8).asLong() >>> 2;
         UUID masked = new UUID(key.getMostSignificantBits(), key.getLeastSignificantBits() ^ mask);
@@ -37,7 +37,7 @@ class KeysOfTheFirstReleaseTest {
     }
 
     @Test
-    void oneThatWasNeverSentIsStillTakenInItsLastMinutes() {
+    void aKeyThatWasNeverSentIsStillTakenInItsLastMinutes() {
         pass(DAY.plusMinutes(1));
 
         assertThat(lookUp()).isEqualTo("unseen");

@@ -60,7 +60,7 @@ class LaggingTimeTest {
     }
 
     @Test
-    void norIsOneAfterALagOfWeeks() {
+    void aFreshKeyIsNotRefusedForGoodAfterALagOfWeeks() {
         lag = Duration.ofDays(20);
         assertThat(send(Operation.DROP_TABLE, "", keyAt(lag))).isEqualTo(503);
     }

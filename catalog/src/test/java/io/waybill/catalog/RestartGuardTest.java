@@ -112,7 +112,7 @@ class RestartGuardTest {
     }
 
     @Test
-    void unlessItsRowsMayHaveMovedToTheOther() {
+    void aPartitionIsNotLoadedAgainIfARewriteMayHaveMovedItsRows() {
         DataFile other = catalog.newFile(1);
         add(file, other);
         table.refresh();

@@ -52,7 +52,7 @@ class RowIdsTest extends OnOneTable {
 
     /** A compaction's files keep their data sequence number in every attempt, so only their ids show the stale one. */
     @Test
-    void norDoesOneThatCompactsAndThenDeletes() {
+    void aTransactionThatCompactsAndThenDeletesGivesNoIdTwice() {
         recreate(3);
         DataFile small = Lake.describe(table).withRecordCount(2).build();
         table.newFastAppend().appendFile(small).commit();

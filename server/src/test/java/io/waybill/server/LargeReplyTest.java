@@ -36,12 +36,12 @@ class LargeReplyTest {
     }
 
     @Test
-    void andIfItDoesNot() {
+    void aReplyComesWholeThoughItDoesNotFitTheNodesBuffers() {
         assertComesWhole(4 << 20);
     }
 
     @Test
-    void oneThatWaitedOnDiskHasItsOwnersBytes() {
+    void aReplyThatWaitedOnDiskHasItsOwnersBytes() {
         byte[] body = new byte[(8 << 20) + 7];
         new Random(1).nextBytes(body);
         Map<String, FakeNode> members = new ConcurrentHashMap<>();

@@ -120,7 +120,7 @@ class LaneTest {
     }
 
     @Test
-    void butItKeepsThatPlaceWhileTheOtherQueueMoves() {
+    void aTransactionKeepsItsPlaceInOneQueueWhileTheOtherMoves() {
         ManualClock clock = new ManualClock();
         Lane one = new Lane(1, ledger, new Waits(clock), _ -> {});
         Lane busy = new Lane(2, ledger, new Waits(clock), _ -> {});

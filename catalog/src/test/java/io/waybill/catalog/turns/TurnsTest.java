@@ -49,7 +49,7 @@ class TurnsTest {
     /** It loads each table as it comes to it, and has new snapshot ids in each attempt. */
     @ParameterizedTest
     @ValueSource(ints = {100, 1300, 2000, 4900})
-    void soDoesASlowTransaction(int millis) {
+    void aSlowTransactionLandsByItsThirdAttempt(int millis) {
         List<TableIdentifier> tables = tables(2);
         for (int commit = 0; commit < 100; commit++) {
             boolean landed = false;
@@ -131,7 +131,7 @@ class TurnsTest {
     /** Waybill's clients time a load out and resend it sooner than a line may end. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
-    void andItsResendGetsTheTurn(int count) {
+    void theResendOfALoadThatTimedOutGetsTheTurn(int count) {
         List<TableIdentifier> tables = tables(count);
         commit(tables, false);
         try (Turns.Pass _ = turns.pass(List.of(tables.getLast()), APPENDER, false)) {

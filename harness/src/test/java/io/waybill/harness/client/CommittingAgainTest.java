@@ -152,7 +152,7 @@ class CommittingAgainTest extends OnACluster {
     }
 
     @Test
-    void norDoesOneThatWasSentWithOthers() {
+    void anAppendThatHasLandedWithOthersTakesNoMoreFiles() {
         WaybillCatalog catalog = losingOneReply();
         DataFile first = file(observed);
         AppendFiles append = catalog.loadTable(name).newAppend().appendFile(first);
@@ -166,7 +166,7 @@ class CommittingAgainTest extends OnACluster {
 
     /** Iceberg's builder would at once delete the manifests that it has written. */
     @Test
-    void norDoesADelete() {
+    void aDeleteThatHasLandedTakesNoMoreFiles() {
         List<DataFile> files = Lake.files(observed, 2);
         observed.newAppend().appendFile(files.get(0)).appendFile(files.get(1)).commit();
         DeleteFiles delete = losingOneReply().loadTable(name).newDelete().deleteFile(files.get(0));
@@ -177,7 +177,7 @@ class CommittingAgainTest extends OnACluster {
     }
 
     @Test
-    void norDoesAChangeOfProperties() {
+    void aChangeOfPropertiesThatHasLandedTakesNoMore() {
         UpdateProperties update =
                 losingOneReply().loadTable(name).updateProperties().set("owner", "first");
 
@@ -185,7 +185,7 @@ class CommittingAgainTest extends OnACluster {
     }
 
     @Test
-    void norDoesATransaction() {
+    void aTransactionThatHasLandedTakesNoMoreSteps() {
         Transaction transaction = losingOneReply().loadTable(name).newTransaction();
         DataFile first = file(observed);
         transaction.newAppend().appendFile(first).commit();
@@ -196,7 +196,7 @@ class CommittingAgainTest extends OnACluster {
     }
 
     @Test
-    void norDoesAReplaceThatMayHaveLanded() {
+    void aReplaceThatMayHaveLandedTakesNoMoreSteps() {
         Transaction replace = losingOneReply().newReplaceTableTransaction(name, Lake.SCHEMA, false);
         assertThatThrownBy(replace::commitTransaction).isInstanceOf(CommitStateUnknownException.class);
 
@@ -206,7 +206,7 @@ class CommittingAgainTest extends OnACluster {
     }
 
     @Test
-    void butAnAppendWhoseRequestWasLostDoes() {
+    void anAppendWhoseRequestWasLostTakesMoreFiles() {
         List<DataFile> files = Lake.files(observed, 2);
         AppendFiles append = losingOne(false).loadTable(name).newAppend().appendFile(files.get(0));
         assertThatThrownBy(append::commit).isInstanceOf(CommitStateUnknownException.class);

@@ -110,7 +110,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsAnotherPropertyUnderALandedKey() {
+    void anotherPropertyUnderALandedKeyIsNotCalledDone() {
         Commit first = Commit.create();
         client().table(name).under(first).updateProperties().set("a", "1").commit();
         Table resumed = client().table(name).under(Commit.resume(first.key()));
@@ -119,7 +119,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsAChangeOfTheSameKindThatAsksForSomethingElse() {
+    void aChangeOfTheSameKindThatAsksForSomethingElseIsNotCalledDone() {
         observed.newAppend().appendFile(updated).commit();
         List<BiConsumer<Table, Integer>> changes = List.of(
                 (table, n) ->
@@ -148,7 +148,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsADeleteOfOtherRowsUnderALandedNumber() {
+    void aDeleteOfOtherRowsUnderALandedNumberIsNotCalledDone() {
         observed.newAppend().appendFile(updated).commit();
         run(Commit.create()).newDelete().deleteFile(old).commit();
 
@@ -202,7 +202,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsAnOverwriteOfAllRowsUnderAnAppendsNumber() {
+    void anOverwriteOfAllRowsUnderAnAppendsNumberIsNotCalledDone() {
         run(Commit.create()).newAppend().appendFile(updated).commit();
 
         assertThatThrownBy(run(Commit.create())
@@ -268,7 +268,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsItLeftOutWhenTheOtherStepsAreAppliedAgain() {
+    void aStepThatBypassesATransactionsBuildersIsNotLeftOutOfARetry() {
         observed.updateProperties().set(TableProperties.COMMIT_NUM_RETRIES, "1").commit();
         Transaction transaction = client().table(name).newTransaction();
         transaction.newDelete().deleteFile(old).commit();
@@ -294,7 +294,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsAWritersStepThatComesBeforeItsFirstSnapshot() {
+    void theRerunOfAStepBeforeAWritersFirstSnapshotIsNotCleanable() {
         observed.newAppend().commit();
         long faulty = observed.currentSnapshot().snapshotId();
         observed.newAppend().commit();
@@ -310,7 +310,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void norIsOneOfARunOnABranch() {
+    void theRerunOfAnEarlyStepOfARunOnABranchIsNotCleanable() {
         observed.newAppend().commit();
         long faulty = observed.currentSnapshot().snapshotId();
         Transaction first = run(Commit.create()).newTransaction();

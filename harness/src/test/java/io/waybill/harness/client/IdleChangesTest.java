@@ -90,7 +90,7 @@ class IdleChangesTest extends OnACluster {
     }
 
     @Test
-    void butIsDoneIfSomeBranchHasItsRun() {
+    void anEmptyTransactionIsDoneIfSomeBranchHasItsRun() {
         observed.manageSnapshots().createBranch("audit").commit();
         Transaction run = transactionOfRun(Commit.create());
         run.newDelete().deleteFile(first).toBranch("audit").commit();

@@ -63,7 +63,7 @@ class ManifestRewriteTest extends OnACluster {
     }
 
     @Test
-    void alsoIfAnotherMergeOvertakesItsSecondTry() throws IOException {
+    void aRewriteLandsThoughAnotherMergeOvertakesItsSecondTry() throws IOException {
         var overtaken = new AtomicBoolean();
         RewriteManifests rewrite = plan(client((attempt, wire) -> {
             if (attempt.call().path().endsWith("transactions/commit") && !overtaken.getAndSet(true)) {

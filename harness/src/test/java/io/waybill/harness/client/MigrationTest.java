@@ -150,7 +150,7 @@ class MigrationTest extends OnACluster {
     }
 
     @Test
-    void norIfItsNewNameIsOneThatTheSourceHasToo() {
+    void doesNotRegisterATableAgainThatWasRenamedToANameInTheSource() {
         TableIdentifier orders = TableIdentifier.of(top, "orders");
         TableIdentifier parcels = TableIdentifier.of(top, "parcels");
         List.of(orders, parcels, TableIdentifier.of(top, "eu", "depots")).forEach(it -> table(it, empty()));
@@ -164,7 +164,7 @@ class MigrationTest extends OnACluster {
     }
 
     @Test
-    void norIfItCannotBeLoadedUnderItsNewName() throws IOException {
+    void doesNotRegisterATableAgainThatCannotBeLoadedUnderItsNewName() throws IOException {
         TableIdentifier depots = TableIdentifier.of(top, "eu", "depots");
         table(depots, empty());
         assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();

@@ -112,7 +112,7 @@ class OtherChangesTest extends OnACluster {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void alsoIfItRemovedByAFilterAndAnotherStepAdded(boolean byNumber) {
+    void anOverwriteThatAddsFilesIsNoRerunOfARemovalByFilterBesideAnAppend(boolean byNumber) {
         nameCommits(byNumber);
         commit(it -> {
             it.newOverwrite().overwriteByRowFilter(Expressions.alwaysTrue()).commit();
@@ -148,7 +148,7 @@ class OtherChangesTest extends OnACluster {
     /** As a MERGE does. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void butARerunMayReplaceWhatItsFirstRunInserted(boolean byNumber) {
+    void aRerunMayReplaceWhatItsFirstRunInserted(boolean byNumber) {
         nameCommits(byNumber);
         DataFile copied = file(observed);
         DataFile merged = file(observed);
@@ -338,7 +338,7 @@ class OtherChangesTest extends OnACluster {
     }
 
     @Test
-    void butARerunMayLeaveOutAWrite() {
+    void aRerunMayLeaveOutAWrite() {
         nameCommits(true);
         DataFile rewritten = file(observed);
         DataFile appended = file(observed);
@@ -418,7 +418,7 @@ class OtherChangesTest extends OnACluster {
     }
 
     @Test
-    void soIsOneThatValidatesFromASnapshotThatHasExpired() {
+    void aRerunThatValidatesFromAnExpiredSnapshotIsDone() {
         nameCommits(true);
         Runnable update = () -> table().newRowDelta()
                 .addRows(file(observed))

@@ -33,7 +33,7 @@ class ReadOnlyReaderTest extends OnACluster {
     }
 
     @Test
-    void andOneThatItMadeFromTheTable() {
+    void itScansAMetadataTableThatItMadeFromTheTable() {
         assertShowsItsVersion(
                 MetadataTableUtils.createMetadataTableInstance(reader.loadTable(name), MetadataTableType.SNAPSHOTS));
     }

@@ -107,7 +107,7 @@ class RerunsTest extends OnACluster {
     }
 
     @Test
-    void soDoesACherryPick() {
+    void aCherryPickThatIsCommittedAgainAfterALostReplyFindsItself() {
         observed.newAppend().appendFile(updated).stageOnly().commit();
         long staged = Iterables.getLast(observed.snapshots()).snapshotId();
         DataFile later = file(observed);

@@ -53,7 +53,7 @@ class MissingSecretTest {
     }
 
     @Test
-    void oneThatIsNoMemberYetShowsNoneOfTheClustersTables() throws IOException {
+    void aNodeThatIsNoMemberYetShowsNoneOfTheClustersTables() throws IOException {
         Rest anyone = restartBare(cluster.startOutsider());
         Rest first = Rest.at(cluster.uris().getFirst());
         String login = "grant_type=client_credentials&client_id=admin&client_secret=" + SECRET;

@@ -36,7 +36,7 @@ class ThrottleTest {
 
     @Test
     @ExpectedToFail("The limit stops at four, or one request that waits for storage would shut all others out")
-    void soDoesOneThatCanAnswerOnlyThreeInTime() {
+    void aNodeThatCanAnswerOnlyThreeInTimeTakesOnFewEnough() {
         int answered = 0;
         for (int round = 0; round < 40; round++) {
             answered += round(3);

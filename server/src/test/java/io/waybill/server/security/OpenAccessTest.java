@@ -42,7 +42,7 @@ class OpenAccessTest {
     }
 
     @Test
-    void oneThatWasServingStopsServingButStaysUp() {
+    void aNodeThatWasServingStopsServingButStaysUp() {
         OpenAccess running = open(false);
         assertThat(serve(running)).isEqualTo(204);
         secured.agreeWithCluster().join();

@@ -46,7 +46,7 @@ class UnansweredChangeTest {
     }
 
     @Test
-    void alsoIfTheLogCannotBeWrittenAtTheNextStart(@TempDir Path dir) throws Exception {
+    void aChangeGetsItsAuditLineThoughTheLogCannotBeWrittenAtTheNextStart(@TempDir Path dir) throws Exception {
         Files.writeString(dir.resolve("open-0.jsonl"), "1 {\"principal\":\"dropper\",\"status\":null}\n");
         Path newest = dir.resolve("audit-0.jsonl");
         try (AuditFiles log = new AuditFiles(dir, "audit", 1_000_000)) {
@@ -64,7 +64,7 @@ class UnansweredChangeTest {
     }
 
     @Test
-    void alsoIfTheLogFailsAtItsAnswerAndIsLeftWithHalfALine(@TempDir Path dir) throws Exception {
+    void aChangeGetsItsAuditLineThoughTheLogIsLeftWithHalfALine(@TempDir Path dir) throws Exception {
         Path newest = dir.resolve("audit-0.jsonl");
         try (AuditLog log = new AuditLog(dir, 1_000_000, InstantSource.system())) {
             Files.delete(newest);
@@ -80,7 +80,8 @@ class UnansweredChangeTest {
     }
 
     @Test
-    void alsoIfItsNodeDiesAtThatMoment(@TempDir Path dir, @TempDir Path afterCrash) throws Exception {
+    void aChangeGetsItsAuditLineThoughItsNodeDiesBeforeItsAnswer(@TempDir Path dir, @TempDir Path afterCrash)
+            throws Exception {
         try (AuditLog log = new AuditLog(dir, 1_000_000, InstantSource.system())) {
             drop(log, "answered", _ -> completedFuture(Reply.noContent())).join();
             drop(log, "dropper", _ -> {
@@ -116,7 +117,7 @@ class UnansweredChangeTest {
     }
 
     @Test
-    void soHasAnOperatorsChange(@TempDir Path dir) throws Exception {
+    void anOperatorsUnansweredChangeHasAnAuditLine(@TempDir Path dir) throws Exception {
         CompletableFuture<Void> reached = new CompletableFuture<>();
         Route route = Route.instant("POST /v1/admin/leader", Route.Access.ADMIN, _ -> Reply.noContent())
                 .handledBy(_ -> {

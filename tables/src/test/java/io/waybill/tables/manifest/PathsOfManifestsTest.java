@@ -35,7 +35,7 @@ class PathsOfManifestsTest {
     }
 
     @Test
-    void oneThatNestsDeeperThanTheStackIsRefused() {
+    void aManifestThatNestsDeeperThanTheStackIsRefused() {
         AvroFile file = manifest(1, 500_000);
 
         assertThatThrownBy(() -> FileEntry.readAll(MANIFEST, file)).isInstanceOf(Refusal.class);
