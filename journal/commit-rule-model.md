@@ -38,6 +38,8 @@ One such voter loses nothing yet. But it is now a trusted witness, so the next v
 
 A note has no content. I first wanted it to name the voters, but two lives of a node can send the same number, and the earlier write may land last.
 
+[Committing without marks](commit-without-marks.md) says how this was built, and has one later change to the model.
+
 ## What was searched
 
 `ledger/model/check` takes 14 s and 50 s of CPU, and `--deep` adds the last three rows. Each search is exhaustive within its bounds,

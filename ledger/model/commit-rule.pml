@@ -39,10 +39,11 @@ typedef Node {
   bool behindItsMark;
   unsigned heard : 5;         /* only under NO_SINGLE_MOMENT: who has answered its survey */
 
-  /* In storage, where each has a name of its own and so only adds to what is there. */
+  /* In storage, where each has a name of its own. Only two closings of one note can replace each other. */
   unsigned mark : 2 = START;
   unsigned opened : 2 = 1;
   unsigned closed : 2;
+  unsigned closedAt : 2;      /* the end of the log, in the closing mark of that note */
 
   /* On their way to storage, which they may reach after the node has restarted. */
   unsigned opening : 2;
@@ -98,8 +99,9 @@ inline restart(kept) {
   holders = 0;
   for (i : 0 .. NODES - 1) { holders = holders | (node[i].log == ENTRY) }
   goneFromEveryDisk = goneFromEveryDisk || (committedUnmarked && !holders);
-  me.behindItsMark = me.log < me.mark;
-  me.floor = (me.behindItsMark -> me.mark : BEFORE);
+  /* It reads only the closing of its highest note. That shows a rollback, but is no floor, since it may be uncommitted. */
+  me.behindItsMark = me.log < me.mark || (!unclosed && me.log < me.closedAt);
+  me.floor = (me.log < me.mark -> me.mark : BEFORE);
   if
   :: me.behindItsMark || unclosed -> me.state = waiting
   :: else -> me.state = trusted; mayVote()
@@ -117,11 +119,11 @@ inline takeFloor(length) {
 
 inline storeClosing(note, covered) {
 #ifdef NO_NUMBERS
-  me.closed = me.opened;
+  me.closed = me.opened; me.closedAt = covered
 #else
-  me.closed = max(me.closed, note);
+  me.closedAt = (note >= me.closed -> covered : me.closedAt);
+  me.closed = max(me.closed, note)
 #endif
-  me.mark = max(me.mark, covered)
 }
 
 /* A witness has stopped vouching, so it holds whatever the asker's forgotten syncs can still help to commit. */

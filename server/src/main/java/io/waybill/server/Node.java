@@ -288,6 +288,7 @@ public final class Node implements AutoCloseable {
     private static RaftConfig raftConfig(NodeConfig config, FileIO storage) {
         return new RaftConfig(config.self(), config.founders(), config.dataDirectory(), marks(config, storage))
                 .electionTimeout(config.duration(Option.ELECTION_TIMEOUT))
+                .marksEveryCommit(config.flag(Option.MARK_EVERY_COMMIT))
                 .hashInterval(config.duration(Option.HASH_INTERVAL))
                 .onHalt(Node::halt);
     }

@@ -32,6 +32,8 @@ enum Option {
     MAX_WORKING("limits.working", Settings.DEFAULT_WORKING_BYTES + "B"),
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
+    /** For disks that may ignore a sync. {@code RaftConfig.marksEveryCommit} says what it gains and why it is off. */
+    MARK_EVERY_COMMIT("raft.mark-every-commit", "false"),
     STOP_DELAY("stop.delay", "500ms"),
     HASH_INTERVAL("hash.interval", "6h"),
     BACKUP_DIR("backup.dir", ""),

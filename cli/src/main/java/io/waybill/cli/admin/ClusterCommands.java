@@ -41,6 +41,18 @@ public final class ClusterCommands {
                 + " that has used its warehouse halts, and cannot start again.");
     }
 
+    @Command(
+            name = "trust-disk",
+            description = {
+                "Let the node at --uri go on without the voters that it waits for, after a crash or a power cut.",
+                "Bring those back instead if you can. If this node's disk went back in time, as to a snapshot or by"
+                        + " ignoring a sync, the last commits may be on theirs only, and are then lost."
+            })
+    void trustDisk(@Mixin Remote remote) {
+        remote.client().post("/v1/admin/trust-disk", Map.of());
+        remote.done("The node trusts its disk. The cluster serves once a majority of its voters is up.");
+    }
+
     @Command(description = "Hash every node's state at one log position. Fails unless all agree.")
     void hash(@Mixin Remote remote) {
         JsonNode hashes = remote.patientClient().get("/v1/admin/hashes");

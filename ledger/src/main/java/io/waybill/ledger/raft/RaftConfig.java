@@ -27,6 +27,7 @@ public final class RaftConfig {
     private Duration hashInterval = Duration.ofHours(6);
     private long checkpointBytes = 512L << 20;
     private boolean diskGuard = true;
+    private boolean marksEveryCommit;
     private @Nullable Tls tls;
 
     /**
@@ -103,6 +104,16 @@ public final class RaftConfig {
         return this;
     }
 
+    /**
+     * Keeps this voter from vouching, and so makes every commit of its cluster wait for marks. The cluster then notices
+     * even if every disk goes back by a moment, and any intact majority resumes after a power cut. It is off because it adds
+     * a write to storage to each commit. Turn it on if the disks may ignore a sync. See journal/commit-without-marks.md.
+     */
+    public RaftConfig marksEveryCommit(boolean value) {
+        marksEveryCommit = value;
+        return this;
+    }
+
     /** Trusts any disk, and so can lose commits. It is here to show that the fault tests notice. */
     public RaftConfig withoutDiskGuard() {
         diskGuard = false;
@@ -155,6 +166,10 @@ public final class RaftConfig {
 
     public long checkpointBytes() {
         return checkpointBytes;
+    }
+
+    public boolean marksEveryCommit() {
+        return marksEveryCommit;
     }
 
     public boolean diskGuard() {

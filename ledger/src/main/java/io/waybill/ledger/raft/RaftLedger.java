@@ -164,6 +164,19 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         await(propose(Takeover.of(this)));
     }
 
+    /**
+     * Lets this node go on without the voters that it waits for, if it waits only because it stopped with its note unclosed.
+     * If its disk did go back, commits that only those voters hold are lost.
+     */
+    public void trustDisk() {
+        replication.guard.excuse();
+    }
+
+    /** Whether this node's syncs count without marks just now. */
+    public boolean isVouching() {
+        return replication.vouching.isVouching();
+    }
+
     /** Never waits for the disk or the network. */
     public RaftStatus status() {
         return replication.status();
@@ -220,12 +233,13 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         }
     }
 
-    /** Hands over leadership, if this node has it, and stops. */
+    /** Hands over leadership, if this node has it, closes its note, and stops. */
     @Override
     public void close() {
         if (status().ready()) {
             replication.membership.handOver();
         }
+        replication.stopVouching();
         crash();
     }
 

@@ -33,6 +33,7 @@ import io.waybill.ledger.raft.guard.Marking;
 import io.waybill.ledger.raft.guard.Marks;
 import io.waybill.ledger.raft.guard.Repair;
 import io.waybill.ledger.raft.guard.Surveyor;
+import io.waybill.ledger.raft.guard.Vouching;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Security;
@@ -56,6 +57,7 @@ import org.slf4j.LoggerFactory;
 final class Replication implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replication.class);
     private static final Duration PULSE = Duration.ofMillis(25);
+    private static final Duration CLOSING_WAIT = Duration.ofSeconds(3);
 
     final Store store;
     final Proposer proposer;
@@ -86,12 +88,13 @@ final class Replication implements AutoCloseable {
     private final Applier applier;
     private final Marks marks;
     private final TermEnds termEnds;
-    private final DiskGuard guard;
+    final DiskGuard guard;
+    final Vouching vouching;
     private final Marking marking;
     private final ReadIndex readIndex;
     private final Elections elections;
     private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(
-            8, Thread.ofPlatform().daemon().name("raft-chore-", 0).factory());
+            9, Thread.ofPlatform().daemon().name("raft-chore-", 0).factory());
     private final AtomicReference<@Nullable String> stopped = new AtomicReference<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean started;
@@ -113,6 +116,8 @@ final class Replication implements AutoCloseable {
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
         fence = new TakeoverFence(config, directory::cluster, this::halt);
+        vouching = new Vouching(config, engine, guard, marks, fence::allowsChanges);
+        engine.gate().vouchUnder(vouching::note);
         marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
         sequencer = new Sequencer(config, engine, network, leadership, clock, applyLag, marking, store);
         proposer = new Proposer(
@@ -170,6 +175,12 @@ final class Replication implements AutoCloseable {
                 problemWithReads());
     }
 
+    /** Closes this node's note if storage answers soon, so that its next start needs no other voter. */
+    void stopVouching() {
+        vouching.stop();
+        var _ = membership.happensWithin(CLOSING_WAIT, () -> stopped.get() != null || vouching.isSettled());
+    }
+
     @Override
     public void close() {
         stop("This node is stopping");
@@ -224,7 +235,7 @@ final class Replication implements AutoCloseable {
     }
 
     private NodeOptions options(Path folder) {
-        return settings.apply(new RaftCalls.Options(network, elections, forkAlarm), config, folder);
+        return settings.apply(new RaftCalls.Options(network, elections, forkAlarm, engine.gate()), config, folder);
     }
 
     private void startTalking() {
@@ -240,7 +251,8 @@ final class Replication implements AutoCloseable {
                 new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, leaps, hosts);
         Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, applyLag);
         Dispatcher dispatcher = messenger.dispatcher();
-        new RaftAnswers(engine, guard, leadership, elections, applyLag, forkAlarm, this::halt).serve(dispatcher);
+        new RaftAnswers(engine, guard, vouching, leadership, elections, applyLag, forkAlarm, this::halt)
+                .serve(dispatcher);
         new Installs(engine, network, guard, forkAlarm).serve(dispatcher);
         new RosterChanges(engine, network, membership).serve(dispatcher);
         elections.serve(dispatcher);
@@ -249,11 +261,12 @@ final class Replication implements AutoCloseable {
         readIndex.serve(dispatcher);
         digests.serve(dispatcher);
 
-        surveyor.serve(dispatcher, () -> problem() == null);
+        surveyor.serve(dispatcher, vouching, () -> problem() == null);
         network.listen(dispatcher, hosts);
         started = true;
         every(Duration.ofMillis(100), surveyor::look);
         every(Duration.ofMillis(100), upkeep::tend);
+        every(PULSE.multipliedBy(2), vouching::tend);
         every(Duration.ofMillis(100), new CheckpointSchedule(config, engine, network, applier::commandBytes)::tend);
         every(Duration.ofMillis(200), () -> {
             termEnds.note(applyLag.applied());

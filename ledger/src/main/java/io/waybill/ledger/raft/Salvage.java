@@ -72,7 +72,7 @@ record Salvage(
                 keep,
                 furthest.getIndex() > keep
                         ? "Storage shows that the log went on to entry %d at least.".formatted(furthest.getIndex())
-                        : "Storage shows no later entry, though it can lag by a second.");
+                        : "Storage shows no later entry, though it can lag by three seconds.");
     }
 
     /** An entry is committed if one that is no earlier was committed in the same term. */

@@ -76,6 +76,11 @@ final class TakeoverFence {
         return !replaced && lease.isYoungerThan(READS_LAST);
     }
 
+    /** The same for a change, which a takeover outlasts by far. */
+    boolean allowsChanges() {
+        return !replaced && lease.isYoungerThan(CHANGES_LAST);
+    }
+
     /** Asks storage itself if the last word is too old for a change, as after a start, a pause or an outage. */
     void requireNotReplaced() {
         if (!(lease.isYoungerThan(CHANGES_LAST) || lease.renew()) || replaced) {

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.ReferenceCountUtil;
 import io.waybill.ledger.raft.engine.Engine;
+import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.guard.LedgerClock;
 import io.waybill.ledger.raft.net.Frame;
 import io.waybill.ledger.raft.net.Network;
@@ -28,6 +29,10 @@ record Connection(String to, Lane lane, Channel channel) {
 
     static Engine engineOf(RaftLedger node) {
         return (Engine) reach(node, "replication", "engine");
+    }
+
+    static DiskGuard guardOf(RaftLedger node) {
+        return (DiskGuard) reach(node, "replication", "guard");
     }
 
     static LedgerClock clockOf(RaftLedger node) {

@@ -23,7 +23,13 @@ abstract class DamagedDisks {
 
     /** Every node has the row "cold" in a table file, and has not read it. */
     TestCluster filled(int voters) {
-        TestCluster cluster = new TestCluster(root.resolve("nodes"), voters).startAll();
+        return filled(voters, false);
+    }
+
+    TestCluster filled(int voters, boolean markEveryCommit) {
+        TestCluster cluster = new TestCluster(root.resolve("nodes"), voters)
+                .markingEveryCommit(markEveryCommit)
+                .startAll();
         cluster.node("n1").propose(insert("cold", VALUE)).join();
         for (String id : cluster.ids()) {
             cluster.node(id).sync().join();

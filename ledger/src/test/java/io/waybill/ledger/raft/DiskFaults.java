@@ -2,16 +2,20 @@ package io.waybill.ledger.raft;
 
 import static io.waybill.ledger.raft.TestCluster.copy;
 import static io.waybill.ledger.raft.TestCluster.delete;
+import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Streams;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** What can befall the directory of a node that is down. */
+/** What can befall a node's directory. */
 final class DiskFaults {
     private DiskFaults() {}
 
@@ -19,6 +23,25 @@ final class DiskFaults {
     static void replace(Path directory, Path other) throws IOException {
         delete(directory);
         copy(other, directory);
+    }
+
+    /** Copies the disk of a running node as a crash would leave it, by trying until only its logs grew meanwhile. */
+    static void snapshot(Path directory, Path snapshot) throws IOException {
+        Files.createDirectories(snapshot);
+        Map<File, Long> before;
+        do {
+            before = sizesBesideLogs(directory);
+            delete(snapshot);
+            Files.createDirectory(snapshot);
+            for (String part : List.of("store", "raft")) {
+                copy(directory.resolve(part), snapshot.resolve(part));
+            }
+        } while (!before.equals(sizesBesideLogs(directory)));
+    }
+
+    private static Map<File, Long> sizesBesideLogs(Path directory) {
+        return Streams.stream(com.google.common.io.Files.fileTraverser().breadthFirst(directory.toFile()))
+                .collect(toMap(file -> file, file -> file.getName().matches("LOG|.*\\.log") ? 0 : file.length()));
     }
 
     /** Flips one bit in any file of the log, the vote, the checkpoint or the store, and says where. */

@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.copy;
@@ -57,6 +58,33 @@ final class Nemesis {
             case 4, 5 -> flipABit();
             default -> swapMajorities();
         }
+        recover();
+    }
+
+    /**
+     * The power fails while commits need no marks, and some disks go back by a moment. They return before the last disk
+     * that has everything. Storage keeps no mark of that moment, so only the notes can stop them.
+     */
+    void losePowerAndAMoment() throws IOException {
+        cluster.marks.beforeWrite = name -> checkState(!name.startsWith("closings/"));
+        cluster.awaitVouching();
+        cluster.marks.swallows = name -> name.matches("\\p{XDigit}{16}/.*");
+        cluster.marks.beforeWrite = name -> checkState(!name.matches("(closings|pledges)/.*"));
+        List<String> forgetful = some(voters, spare() + 1 + random.nextInt(spare()));
+        Path moment = Files.createTempDirectory(shelf, "moment");
+        for (String id : forgetful) {
+            DiskFaults.snapshot(cluster.directory(id), moment.resolve(id));
+        }
+        pause(400);
+        tell("the power fails, and %s go back by a moment", forgetful);
+        cluster.close();
+        cluster.marks.swallows = _ -> false;
+        cluster.marks.beforeWrite = _ -> {};
+        for (String id : forgetful) {
+            DiskFaults.rollBack(cluster.directory(id), moment.resolve(id));
+            cluster.start(id);
+        }
+        pause(4000);
         recover();
     }
 

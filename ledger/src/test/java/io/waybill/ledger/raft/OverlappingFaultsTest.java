@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Real ledgers under a {@link Nemesis}, judged by {@link CheckingClients}. A seed fixes the draws, but not the threads'
@@ -22,6 +23,20 @@ class OverlappingFaultsTest {
     @ParameterizedTest
     @MethodSource("sizes")
     void noAnswerIsWrongAndEveryIntactMajorityServes(int voters, @TempDir Path root) throws IOException {
+        run(voters, root, Nemesis::episode);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void noCommitWithoutMarksIsLostWhenMostDisksGoBackByAMoment(int voters, @TempDir Path root) throws IOException {
+        run(voters, root, Nemesis::losePowerAndAMoment);
+    }
+
+    private interface Episode {
+        void play(Nemesis nemesis) throws IOException;
+    }
+
+    private static void run(int voters, Path root, Episode episode) throws IOException {
         long seed = Long.getLong("seed", 1);
         try (TestCluster cluster = new TestCluster(root, voters)) {
             cluster.tuning = config -> config.checkpointBytes(300_000).patience(Duration.ofSeconds(3));
@@ -30,7 +45,7 @@ class OverlappingFaultsTest {
                 Nemesis nemesis = new Nemesis(cluster, clients, random, root.resolve("snapshots"));
                 try {
                     for (int left = Integer.getInteger("episodes", 2); left > 0; left--) {
-                        nemesis.episode();
+                        episode.play(nemesis);
                     }
                 } catch (RuntimeException | AssertionError e) {
                     cluster.ids()

@@ -17,9 +17,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Whatever is acknowledged or read is in the marks of a majority. */
+/** Unless every voter vouched for it, whatever is acknowledged or read is in the marks of a majority. */
 class ShortRollbackTest {
     @TempDir
     Path root;
@@ -59,9 +60,11 @@ class ShortRollbackTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void votersThatAllGoBackToJustBeforeACommitDoNotServe(int voters) throws IOException {
-        try (TestCluster cluster = new TestCluster(root, voters).startAll()) {
+    @CsvSource({"1, false", "1, true", "3, true"})
+    void votersThatAllGoBackToJustBeforeACommitDoNotServe(int voters, boolean markEveryCommit) throws IOException {
+        try (TestCluster cluster = new TestCluster(root, voters)
+                .markingEveryCommit(markEveryCommit)
+                .startAll()) {
             List<String> ids = cluster.ids();
             cluster.close();
             for (String id : ids) {

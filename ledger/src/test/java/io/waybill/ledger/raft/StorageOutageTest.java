@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a cluster does while storage is down, whether it runs on or starts. */
 class StorageOutageTest {
@@ -72,11 +74,16 @@ class StorageOutageTest {
         }
     }
 
-    @Test
-    void votersThatAllStartWithoutStorageCommitNoWaitingCommand() {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void votersThatAllStartWithoutStorageCommitNoWaitingCommand(boolean markEveryCommit) {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).markingEveryCommit(markEveryCommit).startAll()) {
             cluster.write("n1", "before");
             cluster.marks.down = true;
+            if (!markEveryCommit) {
+                cluster.outlastVouching();
+            }
             cluster.proposeInVain(cluster.leader(), "waiting");
             cluster.close();
             cluster.founders.forEach(node -> cluster.start(node.id()));

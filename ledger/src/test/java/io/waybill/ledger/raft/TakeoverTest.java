@@ -1,11 +1,13 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
@@ -13,6 +15,7 @@ import io.waybill.ledger.raft.flow.Reads;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -112,6 +115,29 @@ class TakeoverTest {
             await().during(Duration.ofSeconds(4)).until(() -> !verdict.isDone());
 
             old.marks.down = false;
+            assertThatThrownBy(verdict::join).hasMessageContaining("replaced");
+        }
+    }
+
+    /** Its writes to storage still succeed, so nothing but the fence stands in the way. */
+    @Test
+    void threeReplacedVotersThatNeedNoMarksCommitNothingWithoutWordFromStorage() {
+        try (TestCluster old = new TestCluster(root.resolve("old"), 3, time).startAll();
+                TestCluster cluster = new TestCluster(root.resolve("new"), 1, time)) {
+            takeOverFrom(old, cluster);
+            old.awaitVouching();
+            old.marks.beforeRead = name -> checkState(!name.startsWith("replaced/"));
+            old.marks.stored.putAll(Maps.filterKeys(cluster.marks.stored, name -> name.startsWith("replaced/")));
+            Instant deadline = time.instant().plusSeconds(3);
+            await().until(() -> {
+                var _ = old.node("n1").propose(TestCluster.insert("busy", new byte[0]));
+                return time.instant().isAfter(deadline);
+            });
+
+            CompletableFuture<Verdict> verdict = old.node("n1").propose(TestCluster.claim(1, time.instant()));
+            await().during(Duration.ofSeconds(3)).until(() -> !verdict.isDone());
+
+            old.marks.beforeRead = _ -> {};
             assertThatThrownBy(verdict::join).hasMessageContaining("replaced");
         }
     }

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,7 +50,7 @@ public final class TestCluster implements AutoCloseable {
     private final Map<String, RaftLedger> running = new ConcurrentSkipListMap<>();
     private final Set<List<String>> blocked = ConcurrentHashMap.newKeySet();
 
-    static final class MemoryMarks implements MarkStore {
+    public static final class MemoryMarks implements MarkStore {
         final Map<String, byte[]> stored = new ConcurrentHashMap<>();
         final Set<String> lowered = ConcurrentHashMap.newKeySet();
         final Set<String> refusedReads = ConcurrentHashMap.newKeySet();
@@ -56,10 +58,13 @@ public final class TestCluster implements AutoCloseable {
         volatile boolean down;
         volatile Consumer<String> beforeWrite = _ -> {};
         volatile Consumer<String> beforeRead = _ -> {};
+        /** The writes that are confirmed and never land. */
+        volatile Predicate<String> swallows = _ -> false;
+
         volatile Duration clockOffset = Duration.ZERO;
         private final InstantSource time;
 
-        MemoryMarks() {
+        public MemoryMarks() {
             this(InstantSource.system());
         }
 
@@ -86,6 +91,9 @@ public final class TestCluster implements AutoCloseable {
         public void write(String name, byte[] mark) {
             requireUp();
             beforeWrite.accept(name);
+            if (swallows.test(name)) {
+                return;
+            }
             byte[] before = stored.put(name, mark);
             if (name.matches("\\p{XDigit}{16}/.*") && before != null && index(mark) < index(before)) {
                 lowered.add(name);
@@ -186,6 +194,12 @@ public final class TestCluster implements AutoCloseable {
         founders.forEach(founder -> clockOffsets.put(founder.id(), offset));
     }
 
+    /** Sets the switch that keeps every commit waiting for marks. */
+    TestCluster markingEveryCommit(boolean value) {
+        tuning = config -> config.marksEveryCommit(value);
+        return this;
+    }
+
     TestCluster startAll() {
         founders.forEach(founder -> start(founder.id()));
         return awaitReady();
@@ -221,6 +235,56 @@ public final class TestCluster implements AutoCloseable {
         long index = node(id).status().commitIndex();
         await().until(() -> marks.stored.entrySet().stream()
                 .anyMatch(mark -> mark.getKey().endsWith("/" + id) && MemoryMarks.index(mark.getValue()) >= index));
+    }
+
+    /** Keeps the cluster busy until its next command can commit without marks. */
+    TestCluster awaitVouching() {
+        await().ignoreExceptions().until(this::vouchesAfterACommand);
+        return this;
+    }
+
+    /** The same with the clocks stopped, so that no tick comes, and no voter seems idle or slow. */
+    void stopTimeWhileVouching() {
+        await().until(() -> {
+            time.resume();
+            awaitVouching();
+            time.stop();
+            // A voter that was about to close has done so by the time that a second command has committed.
+            return vouchesAfterACommand() && vouchesAfterACommand();
+        });
+    }
+
+    /** Skips the time for which voters go on vouching after storage has begun to fail. */
+    void outlastVouching() {
+        time.skip(Duration.ofMillis(3001));
+    }
+
+    private boolean vouchesAfterACommand() {
+        String leader = leader();
+        touch(leader);
+        return Connection.engineOf(node(leader)).gate().countsVouches();
+    }
+
+    /** Commits a command that changes nothing after its first time. */
+    void touch(String id) {
+        node(id).propose(insert("touched", bytes(""))).join();
+    }
+
+    void awaitClosed(String... ids) {
+        await().until(() -> Stream.of(ids).allMatch(this::isClosed));
+    }
+
+    boolean isClosed(String id) {
+        return isClosedIn(marks, id);
+    }
+
+    /** Whether a location has no note of a node, or a closing mark for its highest. */
+    static boolean isClosedIn(MemoryMarks location, String id) {
+        return location.list("notes/").stream()
+                .filter(name -> name.contains("/" + id + "/"))
+                .max(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()))
+                .map(name -> location.stored.containsKey(name.replace("notes/", "closings/")))
+                .orElse(true);
     }
 
     RaftLedger node(String id) {

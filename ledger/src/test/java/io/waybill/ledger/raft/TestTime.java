@@ -40,6 +40,11 @@ final class TestTime implements InstantSource {
         stoppedAtNanos = System.nanoTime();
     }
 
+    /** Lets them catch up and run again. */
+    void resume() {
+        stoppedAtNanos = Long.MAX_VALUE;
+    }
+
     /** Makes the time run several times as fast until something holds. */
     void hurryUntil(Callable<Boolean> condition) {
         await().until(() -> {

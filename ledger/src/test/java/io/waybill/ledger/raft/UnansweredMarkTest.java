@@ -12,9 +12,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Storage may answer a write late or never, and may carry it out long after it has failed. */
 class UnansweredMarkTest {
@@ -46,6 +50,30 @@ class UnansweredMarkTest {
             cluster.write(leader, "during");
             cluster.write(leader, "later");
             assertThat(held).contains("pledges");
+        }
+    }
+
+    @Test
+    void aLaterMarkOvertakesOneThatHangsHoweverOftenItIsSent() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            String leader = cluster.leader();
+            cluster.crash(cluster.others(leader).getFirst());
+            cluster.write(leader, "before");
+            AtomicReference<String> hung = new AtomicReference<>();
+            AtomicInteger sendings = new AtomicInteger();
+            cluster.marks.beforeWrite = name -> {
+                if (name.matches("pledges/.*/" + leader + "/.*")
+                        && name.equals(hung.updateAndGet(first -> first == null ? name : first))) {
+                    sendings.incrementAndGet();
+                    Uninterruptibles.awaitUninterruptibly(answer);
+                }
+            };
+            await().until(() -> sendings.get() > 0);
+
+            cluster.write(leader, "during");
+            assertThat(sendings)
+                    .as("sendings, of the four before it is given up")
+                    .hasValueLessThan(4);
         }
     }
 
@@ -110,11 +138,16 @@ class UnansweredMarkTest {
         }
     }
 
-    @Test
-    void aSecondLocationThatHangsDoesNotKeepAnIntactMajorityDown() {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondLocationThatHangsDoesNotKeepAnIntactMajorityDown(boolean markEveryCommit) {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).markingEveryCommit(markEveryCommit).startAll()) {
             cluster.write("n1", "acknowledged");
             cluster.ids().forEach(cluster::awaitMarkOf);
+            if (!markEveryCommit) {
+                cluster.ids().forEach(cluster::stop);
+            }
             cluster.close();
             TestCluster.MemoryMarks second = new TestCluster.MemoryMarks();
             second.beforeRead = _ -> Uninterruptibles.awaitUninterruptibly(answer);

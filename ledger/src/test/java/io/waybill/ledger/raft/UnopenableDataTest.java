@@ -1,5 +1,7 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
+import static io.waybill.ledger.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,7 +43,7 @@ class UnopenableDataTest extends DamagedDisks {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aLogWhoseMembersOrEndCannotBeReadDoesNotOpen(boolean members) throws IOException {
-        try (TestCluster cluster = filled(1)) {
+        try (TestCluster cluster = filled(1, true)) {
             for (String id : List.of("n2", "n3")) {
                 cluster.start(id);
                 cluster.node("n1").membership().add(cluster.member(id));
@@ -67,9 +69,33 @@ class UnopenableDataTest extends DamagedDisks {
         }
     }
 
+    /** The damaged log may be the only one with the last commit, if the other two went back by a moment. */
     @Test
-    void aLogThatDoesNotOpenIsReplacedOnlyBesideAGoodReplica() throws IOException {
+    void aLogThatDoesNotOpenAfterAPowerCutIsReplacedOnlyOnceTheOperatorTrustsAnother() throws IOException {
         try (TestCluster cluster = filled(3)) {
+            cluster.marks.beforeWrite = name -> checkState(!name.startsWith("closings/"));
+            cluster.awaitVouching().close();
+            cluster.marks.beforeWrite = _ -> {};
+            Files.writeString(cluster.directory("n1").resolve("raft/log/CURRENT"), "garbage");
+            RaftLedger waiting = cluster.start("n2");
+            cluster.start("n3");
+            await().untilAsserted(() -> assertThat(waiting.status().problem()).contains("trust-disk"));
+            assertThatThrownBy(() -> cluster.start("n1")).hasMessageContaining("is damaged");
+
+            waiting.trustDisk();
+            cluster.awaitReady().start("n1");
+            assertThat(cluster.has("n1", "warm")).isTrue();
+            cluster.assertReplicasAgree();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLogThatDoesNotOpenIsReplacedOnlyBesideAGoodReplica(boolean markEveryCommit) throws IOException {
+        try (TestCluster cluster = filled(3, markEveryCommit)) {
+            if (!markEveryCommit) {
+                cluster.ids().forEach(cluster::stop);
+            }
             cluster.close();
             Files.writeString(cluster.directory("n1").resolve("raft/log/CURRENT"), "garbage");
             assertThatThrownBy(() -> cluster.start("n1")).hasMessageContaining("is damaged");

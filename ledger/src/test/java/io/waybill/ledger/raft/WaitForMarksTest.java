@@ -13,9 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** No command and no change of voters is committed until storage has the marks of a majority. */
+/** Unless every voter vouches, no command is committed until storage has the marks of a majority. Nor is any change of voters. */
 class WaitForMarksTest {
     @TempDir
     Path root;
@@ -23,9 +23,10 @@ class WaitForMarksTest {
     private volatile boolean pledging;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
-    void nothingIsShownUntilStorageHasTheMarks(int up) {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+    @CsvSource({"2, false", "2, true", "3, true"})
+    void nothingIsShownUntilStorageHasTheMarks(int up, boolean markEveryCommit) {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).markingEveryCommit(markEveryCommit).startAll()) {
             cluster.node("n1").membership().moveLeader("n1");
             cluster.write("n2", "before");
             if (up < 3) {
@@ -44,12 +45,17 @@ class WaitForMarksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3})
-    void aLaterTermCommitsNoWaitingCommandWithoutMarks(int voters) {
-        try (TestCluster cluster = new TestCluster(root, voters).startAll()) {
+    @CsvSource({"1, false", "3, false", "3, true"})
+    void aLaterTermCommitsNoWaitingCommandWithoutMarks(int voters, boolean markEveryCommit) {
+        try (TestCluster cluster = new TestCluster(root, voters)
+                .markingEveryCommit(markEveryCommit)
+                .startAll()) {
             cluster.write("n1", "before");
             String leader = cluster.leader();
             cluster.marks.beforeWrite = _ -> checkState(pledging);
+            if (voters > 1 && !markEveryCommit) {
+                cluster.outlastVouching();
+            }
             cluster.proposeInVain(leader, "waiting");
             cluster.crash(leader);
             cluster.start(leader);

@@ -27,6 +27,9 @@ import org.apache.iceberg.util.JsonUtil;
 
 /** Probes, the list of nodes, and what an operator does to the cluster. */
 public final class ClusterApi {
+    /** It is for a cluster that has no majority, so access to it cannot wait for one. */
+    public static final String TRUST_DISK = "/v1/admin/trust-disk";
+
     private final String self;
     private final RaftLedger ledger;
     private final Liveness liveness;
@@ -53,6 +56,7 @@ public final class ClusterApi {
                         "POST /v1/admin/takeover",
                         call -> ledger.takeOver(call.body().length > 0
                                 && call.json().path("halt-running").asBoolean())),
+                change("POST " + TRUST_DISK, _ -> ledger.trustDisk()),
                 change("POST /v1/admin/leader", call -> ledger.membership().moveLeader(call.field("id"))),
                 change("POST /v1/admin/members", call -> ledger.membership().add(member(call))),
                 change(
@@ -127,6 +131,7 @@ public final class ClusterApi {
                 .put("commit-index", status.commitIndex())
                 .put("applied-index", status.appliedIndex())
                 .put("pending", status.pending())
+                .put("vouching", ledger.isVouching())
                 .put("ready", status.ready())
                 .put("problem", status.problem());
     }

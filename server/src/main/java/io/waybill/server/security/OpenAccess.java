@@ -7,6 +7,7 @@ import io.waybill.catalog.Request;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
+import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
@@ -111,6 +112,11 @@ public final class OpenAccess implements AccessControl {
 
     /** A backup is needed most when no majority is left to say whether the cluster is open, so the operator may say it. */
     private CompletableFuture<Void> knownOpenFor(Route route) {
+        if (route.path().equals(ClusterApi.TRUST_DISK)) {
+            // It acts only on a disk that lacks a moment at most, and the gate is shut if that disk shows
+            // authentication.
+            return completedFuture(null);
+        }
         if (!route.path().equals("/v1/admin/backups")) {
             return knownOpen();
         }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
+import io.waybill.server.api.ClusterApi;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Rejection;
@@ -23,6 +24,8 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
     /** What an operator needs in order to see why there is no majority. */
     private static final Set<String> MONITORING =
             Set.of("/metrics", "/v1/nodes", "/v1/admin/status", "/v1/admin/overview");
+
+    private static final Set<String> RESCUE = Set.of("/v1/admin/backups", ClusterApi.TRUST_DISK);
 
     @Override
     public CompletableFuture<Principal> admit(Route route, Call call) {
@@ -94,10 +97,9 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
                 : rules.check(check);
     }
 
-    /** A backup is needed most without a majority, and no rule that the node has missed can touch the admin. */
+    /** A rescue is needed most without a majority, and no rule that the node has missed can touch the admin. */
     private static boolean worksAlone(Route route, String principal) {
-        return MONITORING.contains(route.path())
-                || (route.path().equals("/v1/admin/backups") && principal.equals(Rules.ADMIN));
+        return MONITORING.contains(route.path()) || (RESCUE.contains(route.path()) && principal.equals(Rules.ADMIN));
     }
 
     private static Level levelFor(Route route) {

@@ -48,15 +48,37 @@ final class DiskFaults {
         witness.kill();
         stage.split(others);
         comeBack(witness, loss);
-        stage.require(
-                witness,
-                "listen",
-                () -> stage.network
-                                .send(witness.uri(), Message.of("GET", "/readyz"))
-                                .status()
-                        != 0);
+        awaitListening(stage, witness);
         stage.withoutMajority(others, () -> stage.linger(4000, 5000));
         stage.heal();
+    }
+
+    /**
+     * The power fails, and all disks but one go back to just before a commit. Those return first, and must not go on. They
+     * then get their newest bytes back, since a cluster whose marks show such a loss waits for an operator.
+     */
+    static void loseAMoment(Stage stage) {
+        LocalService holder = stage.victim();
+        List<LocalService> forgetful = stage.except(List.of(holder));
+        forgetful.parallelStream().forEach(node -> {
+            node.pause();
+            run("cp", "-R", node.data(), copyOf(node));
+            node.resume();
+        });
+        stage.awaitCommit(holder);
+        stage.voters.parallelStream().forEach(LocalService::kill);
+        for (LocalService node : forgetful) {
+            run("cp", "-R", node.data(), node.data() + ".newest");
+            comeBack(node, Loss.ROLLBACK);
+        }
+        forgetful.forEach(node -> awaitListening(stage, node));
+        stage.withoutMajority(forgetful, () -> stage.linger(4000, 5000));
+        forgetful.forEach(LocalService::kill);
+        for (LocalService node : forgetful) {
+            run("mv", node.data() + ".newest", copyOf(node));
+            comeBack(node, Loss.ROLLBACK);
+        }
+        holder.start();
     }
 
     /** A limit on file size makes writes fail as on a full disk, and needs no privileges. It spares the node's output. */
@@ -82,6 +104,16 @@ final class DiskFaults {
         Await.until(Duration.ofSeconds(20), () -> !node.isRunning() || node.isReady());
         stage.linger();
         comeBack(node, Loss.EMPTY);
+    }
+
+    private static void awaitListening(Stage stage, LocalService node) {
+        stage.require(
+                node,
+                "listen",
+                () -> stage.network
+                                .send(node.uri(), Message.of("GET", "/readyz"))
+                                .status()
+                        != 0);
     }
 
     private static void flipByte(Path path, double where) {

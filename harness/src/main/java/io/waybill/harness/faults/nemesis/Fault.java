@@ -34,6 +34,7 @@ public enum Fault {
     WITNESS_OLD_DISK,
     WITNESS_OLD_LIVE_DISK,
     WITNESS_ROLLED_BACK,
+    MAJORITY_ROLLED_BACK,
     FULL_DISK,
     CORRUPT_FILES,
     MOVE_LEADER,
@@ -66,6 +67,7 @@ public enum Fault {
             case WITNESS_OLD_DISK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.STOPPED_COPY);
             case WITNESS_OLD_LIVE_DISK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.LIVE_COPY);
             case WITNESS_ROLLED_BACK -> DiskFaults.forgetAsOnlyWitness(stage, Loss.ROLLBACK);
+            case MAJORITY_ROLLED_BACK -> DiskFaults.loseAMoment(stage);
             case FULL_DISK -> DiskFaults.fill(stage);
             case CORRUPT_FILES -> DiskFaults.corrupt(stage);
             case MOVE_LEADER -> MemberFaults.moveLeader(stage);

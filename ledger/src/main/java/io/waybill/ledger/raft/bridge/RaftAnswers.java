@@ -7,15 +7,18 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
+import io.waybill.ledger.raft.engine.ExtraField;
 import io.waybill.ledger.raft.engine.ForkAlarm;
 import io.waybill.ledger.raft.engine.Leadership;
 import io.waybill.ledger.raft.engine.Peers;
 import io.waybill.ledger.raft.guard.DiskGuard;
+import io.waybill.ledger.raft.guard.Vouching;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Topic;
 import java.util.List;
@@ -31,6 +34,7 @@ public final class RaftAnswers {
     private final Engine engine;
     private final RaftServerService service;
     private final DiskGuard guard;
+    private final Vouching vouching;
     private final Leadership leadership;
     private final Elections elections;
     private final ApplyLag backlog;
@@ -40,6 +44,7 @@ public final class RaftAnswers {
     public RaftAnswers(
             Engine engine,
             DiskGuard guard,
+            Vouching vouching,
             Leadership leadership,
             Elections elections,
             ApplyLag backlog,
@@ -48,6 +53,7 @@ public final class RaftAnswers {
         this.engine = engine;
         this.service = engine.node();
         this.guard = guard;
+        this.vouching = vouching;
         this.leadership = leadership;
         this.elections = elections;
         this.backlog = backlog;
@@ -68,11 +74,16 @@ public final class RaftAnswers {
         requireOwnName(Peers.member(request.getPeerId()));
         forkAlarm.check(request);
         leadership.heard(request.getTerm(), request.getServerId(), request.getCommittedIndex());
+        if (RaftCalls.isHeartbeat(request) && request.getTerm() == leadership.term()) {
+            vouching.leaderWants(ExtraField.NOTES_WANTED.in(request).isPresent());
+        }
         require(backlog.hasRoomFor(request.getData().size()));
         CompletableFuture<byte[]> reply =
                 run(done -> service.handleAppendEntriesRequest(pastCheckpoint(request), done));
         engine.applyKnownCommit();
-        return reply;
+        // Protocol buffers read two messages in a row as one.
+        return reply.thenApply(response ->
+                Bytes.concat(response, ExtraField.NOTE.with(vouching.note()).toByteArray()));
     }
 
     /**

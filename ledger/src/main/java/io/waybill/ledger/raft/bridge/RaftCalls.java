@@ -26,8 +26,11 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
 import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.engine.CommitGate;
+import io.waybill.ledger.raft.engine.ExtraField;
 import io.waybill.ledger.raft.engine.ForkAlarm;
 import io.waybill.ledger.raft.engine.Peers;
+import io.waybill.ledger.raft.engine.Vouches;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +47,10 @@ public final class RaftCalls implements RpcClient {
         private final Network network;
         private final Elections elections;
         private final ForkAlarm forkAlarm;
+        private final CommitGate gate;
 
-        public Options(Network network, Elections elections, ForkAlarm forkAlarm) {
+        public Options(Network network, Elections elections, ForkAlarm forkAlarm, CommitGate gate) {
+            this.gate = gate;
             this.network = network;
             this.elections = elections;
             this.forkAlarm = forkAlarm;
@@ -84,13 +89,12 @@ public final class RaftCalls implements RpcClient {
     public void invokeAsync(
             Endpoint endpoint, Object request, InvokeContext context, InvokeCallback callback, long timeoutMillis) {
         Options node = requireNonNull(options);
-        Message message = request instanceof AppendEntriesRequest append
-                ? node.forkAlarm.fingerprinted(append)
-                : (Message) request;
+        Message message = request instanceof AppendEntriesRequest append ? extended(append, node) : (Message) request;
         Call call = new Call(node.network, Peers.member(endpoint), message, timeoutMillis);
         CompletableFuture<?> response = switch (request) {
             case AppendEntriesRequest append ->
-                call.send(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser());
+                call.send(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser())
+                        .whenComplete((reply, _) -> count(node.gate, call.peer, append, reply));
             case RequestVoteRequest ballot -> node.elections.canvass(call.peer, ballot);
             case TimeoutNowRequest _ -> call.send(Topic.TAKE_OVER, TimeoutNowResponse.parser());
             case InstallSnapshotRequest _ -> call.repeatUntilAnswered(Topic.INSTALL, InstallSnapshotResponse.parser());
@@ -105,6 +109,24 @@ public final class RaftCalls implements RpcClient {
         boolean appends = request instanceof AppendEntriesRequest append && !isHeartbeat(append);
         var _ = response.whenCompleteAsync(
                 callback::complete, appends ? node.network.thread(Topic.Lane.LOG) : callback.executor());
+    }
+
+    private static AppendEntriesRequest extended(AppendEntriesRequest request, Options node) {
+        AppendEntriesRequest fingerprinted = node.forkAlarm.fingerprinted(request);
+        return isHeartbeat(request) && node.gate.wantsNotes()
+                ? fingerprinted.toBuilder()
+                        .mergeUnknownFields(ExtraField.NOTES_WANTED.with(1))
+                        .build()
+                : fingerprinted;
+    }
+
+    /** Only the reply to entries waits for a sync, so no other vouches for any. */
+    private static void count(
+            CommitGate gate, Member follower, AppendEntriesRequest request, @Nullable AppendEntriesResponse reply) {
+        long note =
+                reply != null && reply.getSuccess() ? ExtraField.NOTE.in(reply).orElse(Vouches.UNABLE) : Vouches.UNABLE;
+        long synced = request.getEntriesCount() == 0 ? 0 : request.getPrevLogIndex() + request.getEntriesCount();
+        gate.heard(request.getTerm(), Peers.peer(follower), note, synced);
     }
 
     private record Call(Network network, Member peer, Message request, long timeoutMillis) {
@@ -132,7 +154,7 @@ public final class RaftCalls implements RpcClient {
     }
 
     /** A heartbeat speaks only of entries that the follower has acknowledged, so it may overtake the others. */
-    private static boolean isHeartbeat(AppendEntriesRequest request) {
+    static boolean isHeartbeat(AppendEntriesRequest request) {
         return request.getEntriesCount() == 0 && !request.hasData();
     }
 

@@ -5,6 +5,7 @@ import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.core.BallotBox;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +16,28 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where a leader counts who holds its entries. An entry is committed once a majority holds it and has said so in storage.
- * With less, disks that are rolled back could make a majority that never saw it, and nothing would tell them from intact
+ * Where a leader counts who holds its entries. An entry is committed in one of two ways, whichever comes first.
+ *
+ * <ul>
+ *   <li>A majority holds it and has said so in storage, with marks.
+ *   <li>Every voter holds it and {@link Vouches vouches} for that, under a note that it stored beforehand.
+ * </ul>
+ *
+ * <p>With less, disks that are rolled back could make a majority that never saw it, and nothing would tell them from intact
  * ones. An entry that has no commands and changes no voters, such as a tick, is also committed once every voter holds it.
  */
 public final class CommitGate extends BallotBox {
     /** The callback of an entry that has commands. */
     public interface OfCommands extends Closure {}
+
+    /** How long after a majority the last voter may sync, before marks are written beside the wait for it. */
+    public static final Duration GRACE = Duration.ofMillis(10);
+
+    /** A voter that lags by this much counts as out, and the others close their notes. */
+    private static final Duration OUT = Duration.ofMillis(500);
+
+    /** They also close them after so long without a command. */
+    private static final Duration IDLE = Duration.ofSeconds(5);
 
     /** How far one voter has got in this term. */
     private static final class Progress {
@@ -30,33 +46,56 @@ public final class CommitGate extends BallotBox {
         long counted;
     }
 
+    private final PeerId self;
     private final LongSupplier currentTerm;
+    private final LongSupplier nanoTime;
+    private final Vouches vouches = new Vouches();
+    private final SlowestVoter slowest;
     private final Map<PeerId, Progress> progress = new HashMap<>();
 
     /** The voters, and during a change the former ones too. Each needs a majority. */
     private List<List<PeerId>> electorates = List.of();
 
-    /** The entries that wait for marks, however many voters hold them. */
+    /** The entries that wait for marks or vouches, however many voters hold them. */
     private final NavigableSet<Long> guarded = new TreeSet<>();
 
     private long term;
     private long firstOfTerm;
+
+    /**
+     * The term's first entry, or the last change of voters if that is later. Every voter marks it before vouches count, so
+     * that a disk which goes back unnoticed still knows whom to ask for its floor.
+     */
+    private long basis;
+
+    private long busyUntil;
     private long appended;
     private long cleared;
-    private volatile Runnable onLag = () -> {};
+    private volatile Runnable onWait = () -> {};
+    private volatile LongSupplier ownNote = () -> Vouches.UNABLE;
 
-    CommitGate(LongSupplier currentTerm) {
+    CommitGate(PeerId self, LongSupplier currentTerm, LongSupplier nanoTime) {
+        this.self = self;
         this.currentTerm = currentTerm;
+        this.nanoTime = nanoTime;
+        this.slowest = new SlowestVoter(nanoTime);
+        this.busyUntil = nanoTime.getAsLong();
     }
 
-    /** Tells a listener, which must not block, of entries that are sure to need marks. */
-    public void onLag(Runnable listener) {
-        onLag = listener;
+    /** Tells a listener, which must not block, of entries that a majority holds and that are not committed yet. */
+    public void onWait(Runnable listener) {
+        onWait = listener;
+    }
+
+    /** Where the leader finds the note that its own syncs come under. */
+    public void vouchUnder(LongSupplier note) {
+        ownNote = note;
     }
 
     @Override
     public synchronized boolean resetPendingIndex(long firstOfTerm) {
         progress.clear();
+        electorates = List.of();
         term = currentTerm.getAsLong();
         this.firstOfTerm = firstOfTerm;
         appended = cleared = firstOfTerm - 1;
@@ -69,6 +108,7 @@ public final class CommitGate extends BallotBox {
     public synchronized void clearPendingTasks() {
         progress.clear();
         electorates = List.of();
+        vouches.expect(List.of());
         super.clearPendingTasks();
     }
 
@@ -77,9 +117,17 @@ public final class CommitGate extends BallotBox {
         boolean accepted = super.appendPendingTask(voters, former, done);
         if (accepted) {
             appended++;
-            electorates = former == null || former.isEmpty()
-                    ? List.of(voters.listPeers())
-                    : List.of(voters.listPeers(), former.listPeers());
+            elect(
+                    former == null || former.isEmpty()
+                            ? List.of(voters.listPeers())
+                            : List.of(voters.listPeers(), former.listPeers()));
+            vouches.hear(self, ownNote.getAsLong(), 0);
+            if (ofAll(voter -> voter.marked) >= basis) {
+                vouches.countFrom(appended);
+            }
+            if (done instanceof OfCommands) {
+                busyUntil = nanoTime.getAsLong() + IDLE.toNanos();
+            }
             if (done instanceof OfCommands || votersAreChanging()) {
                 guarded.add(appended);
             }
@@ -90,20 +138,56 @@ public final class CommitGate extends BallotBox {
     /** JRaft's word that a voter has synced these entries, and so all before them. */
     @Override
     public boolean commitAt(long first, long last, PeerId voter) {
-        boolean lags;
+        boolean waits;
         synchronized (this) {
             if (electorates.isEmpty()) {
                 return false;
             }
             Progress own = of(voter);
             own.held = Math.max(own.held, last);
-            clearUnguarded();
-            lags = firstWaiting() != 0 && (heldByAll() < cleared || !guarded.isEmpty());
+            if (voter.equals(self)) {
+                vouches.hear(self, ownNote.getAsLong(), last);
+            }
+            slowest.observe(ofMajority(any -> any.held), heldByAll());
+            clearWithoutMarks();
+            waits = firstWaiting() != 0;
         }
-        if (lags) {
-            onLag.run();
+        if (waits) {
+            onWait.run();
         }
         return true;
+    }
+
+    /**
+     * A follower's reply, before JRaft has it, or the lack of one.
+     *
+     * @param synced the last entry that it acknowledges, or 0
+     */
+    public synchronized void heard(long inTerm, PeerId follower, long note, long synced) {
+        if (inTerm == term) {
+            vouches.hear(follower, note, synced);
+        }
+    }
+
+    /** Whether this node leads, has had commands lately, and finds every voter able to vouch and keeping up. */
+    public synchronized boolean wantsNotes() {
+        return nanoTime.getAsLong() - busyUntil < 0 && vouches.areAllAble() && !slowest.lagsBy(OUT);
+    }
+
+    /** Whether the next command can commit without marks. */
+    public synchronized boolean countsVouches() {
+        return vouches.mayCommit(appended + 1);
+    }
+
+    /** Whether entries wait that cannot commit without marks, or for a voter that is known to be slow. */
+    public synchronized boolean needsMarks() {
+        boolean slow = !guarded.isEmpty() && (!vouches.mayCommit(guarded.first()) || slowest.lagsBy(GRACE));
+        return firstWaiting() != 0 && (slow || heldByAll() < cleared);
+    }
+
+    /** Whether only some voter's mark is missing before vouches can count. */
+    public synchronized boolean lacksBasis() {
+        return wantsNotes() && ofAll(voter -> voter.marked) < basis;
     }
 
     /** Whether this node has won a term, whose first entry a majority holds and has yet to mark. */
@@ -115,7 +199,7 @@ public final class CommitGate extends BallotBox {
     public synchronized void beginWithoutMarks(long ledTerm) {
         if (isBeginning(ledTerm) && !votersAreChanging()) {
             guarded.remove(firstOfTerm);
-            clearUnguarded();
+            clearWithoutMarks();
         }
     }
 
@@ -127,10 +211,11 @@ public final class CommitGate extends BallotBox {
     /** The mark that each voter should leave now. Every later leader will have those entries. */
     public synchronized Map<PeerId, LogId> wantedMarks() {
         long heldByMajority = ofMajority(voter -> voter.held);
+        boolean lacksBasis = lacksBasis();
         Map<PeerId, LogId> wanted = new HashMap<>();
         progress.forEach((peer, voter) -> {
             long index = Math.min(heldByMajority, voter.held);
-            if (index > Math.max(cleared, voter.marked)) {
+            if (index > Math.max(cleared, voter.marked) || (lacksBasis && voter.marked < basis && index >= basis)) {
                 wanted.put(peer, new LogId(index, term));
             }
         });
@@ -142,7 +227,16 @@ public final class CommitGate extends BallotBox {
             Progress own = of(peer);
             own.marked = Math.max(own.marked, entry.getIndex());
             clear(ofMajority(voter -> voter.marked));
-            clearUnguarded();
+            clearWithoutMarks();
+        }
+    }
+
+    private void elect(List<List<PeerId>> next) {
+        if (!next.equals(electorates)) {
+            electorates = next;
+            basis = appended;
+            vouches.expect(votersAreChanging() ? List.of() : next.getFirst());
+            slowest.forget();
         }
     }
 
@@ -151,8 +245,10 @@ public final class CommitGate extends BallotBox {
         return electorates.size() > 1;
     }
 
-    private void clearUnguarded() {
-        clear(guarded.isEmpty() ? heldByAll() : Math.min(heldByAll(), guarded.first() - 1));
+    private void clearWithoutMarks() {
+        long heldByAll = heldByAll();
+        Long stuck = guarded.higher(vouches.byAll());
+        clear(stuck == null ? heldByAll : Math.min(heldByAll, stuck - 1));
     }
 
     /** Lets JRaft count who holds the entries up to an index. */
@@ -169,9 +265,14 @@ public final class CommitGate extends BallotBox {
     }
 
     private long heldByAll() {
+        return ofAll(voter -> voter.held);
+    }
+
+    private long ofAll(ToLongFunction<Progress> index) {
         return electorates.stream()
                 .flatMap(List::stream)
-                .mapToLong(peer -> of(peer).held)
+                .map(this::of)
+                .mapToLong(index)
                 .min()
                 .orElse(0);
     }

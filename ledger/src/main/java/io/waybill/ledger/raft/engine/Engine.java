@@ -92,13 +92,14 @@ public final class Engine implements AutoCloseable {
     private final RaftConfig config;
     private final NodeImpl node;
     private final AtomicReference<LogId> knownCommit = new AtomicReference<>(new LogId());
-    private final CommitGate gate = new CommitGate(this::term);
+    private final CommitGate gate;
     private volatile Roster roster;
     private volatile boolean started;
 
     public Engine(RaftConfig config) {
         this.config = config;
         this.node = new NodeImpl(GROUP, Peers.peer(config.self()));
+        this.gate = new CommitGate(Peers.peer(config.self()), this::term, config.clock()::nanoTime);
         this.roster = Roster.ofVoters(config.founders());
     }
 

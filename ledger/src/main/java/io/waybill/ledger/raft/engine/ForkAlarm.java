@@ -8,8 +8,6 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.hash.Hashing;
-import com.google.protobuf.UnknownFieldSet;
-import com.google.protobuf.UnknownFieldSet.Field;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
 import java.io.IOException;
@@ -25,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * with a store that differs. The alarm is kept on disk, since a restart forgets which entries were committed.
  */
 public final class ForkAlarm {
-    /** Unknown to JRaft's messages, which pass over it. */
-    private static final int FINGERPRINT_FIELD = 100;
-
     private static final int FINGERPRINT_BYTES = 256;
 
     private final Engine engine;
@@ -61,11 +56,8 @@ public final class ForkAlarm {
         if (entry == null) {
             return request;
         }
-        Field field = Field.newBuilder().addVarint(fingerprint(entry.getData())).build();
         return request.toBuilder()
-                .setUnknownFields(UnknownFieldSet.newBuilder()
-                        .addField(FINGERPRINT_FIELD, field)
-                        .build())
+                .mergeUnknownFields(ExtraField.FINGERPRINT.with(fingerprint(entry.getData())))
                 .build();
     }
 
@@ -80,10 +72,7 @@ public final class ForkAlarm {
         long index = request.getPrevLogIndex();
         LogId previous = new LogId(index, request.getPrevLogTerm());
         check(term, previous);
-        request.getUnknownFields()
-                .getField(FINGERPRINT_FIELD)
-                .getVarintList()
-                .forEach(theirs -> checkContent(term, previous, () -> theirs));
+        ExtraField.FINGERPRINT.in(request).ifPresent(theirs -> checkContent(term, previous, () -> theirs));
         int offset = 0;
         for (EntryMeta entry : request.getEntriesList()) {
             LogId id = new LogId(++index, entry.getTerm());

@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft.guard;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -13,7 +12,6 @@ import io.waybill.ledger.raft.engine.Engine;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -28,16 +26,12 @@ import org.slf4j.LoggerFactory;
 final class CommitMarks {
     private static final Logger LOG = LoggerFactory.getLogger(CommitMarks.class);
     private static final Pattern NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})");
-    /** How long each sending is waited for, before the next or the end. */
-    private static final List<Long> WAITS_MILLIS = List.of(250L, 750L, 1500L, 2500L);
-
-    private static final int MAX_UNANSWERED = 32;
     private static final int DELETERS = 8;
 
     private final MarkStore storage;
     private final MachineClock clock;
     private final Supplier<String> owner;
-    private final Semaphore sendings = new Semaphore(MAX_UNANSWERED);
+    private final Resender resender = new Resender();
     private final AtomicBoolean untidy = new AtomicBoolean();
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private CompletableFuture<?> tidying = CompletableFuture.completedFuture(null);
@@ -62,38 +56,15 @@ final class CommitMarks {
 
     /** Returns whether storage has it. */
     boolean write(LogId entry, byte[] content) {
-        String name = name(entry);
-        CompletableFuture<Boolean> stored = new CompletableFuture<>();
-        for (long wait : WAITS_MILLIS) {
-            if (sendings.tryAcquire()) {
-                Engine.THREADS.execute(() -> stored.complete(send(name, content)));
-            }
-            Boolean outcome =
-                    stored.copy().completeOnTimeout(null, wait, MILLISECONDS).join();
-            if (outcome != null) {
-                return outcome;
-            }
-        }
-        return false;
+        boolean stored = resender.write(storage, name(entry), content);
+        untidy.set(true);
+        return stored;
     }
 
     /** Starts to delete all but the highest, if that is due. One thread calls this. */
     void tidySoon() {
         if (tidying.isDone() && clock.nanoTime() - tidyAt >= 0 && untidy.getAndSet(false)) {
             tidying = CompletableFuture.runAsync(this::tidy, Engine.THREADS);
-        }
-    }
-
-    private boolean send(String name, byte[] content) {
-        try {
-            storage.write(name, content);
-            return true;
-        } catch (RuntimeException e) {
-            complain("write", e);
-            return false;
-        } finally {
-            untidy.set(true);
-            sendings.release();
         }
     }
 
@@ -110,7 +81,7 @@ final class CommitMarks {
                     .forEach(CompletableFuture::join);
             tidyAt = clock.nanoTime() + SECONDS.toNanos(1);
         } catch (RuntimeException e) {
-            complain("delete", e);
+            complain(e);
             untidy.set(true);
             tidyAt = clock.nanoTime() + MINUTES.toNanos(1);
         }
@@ -125,9 +96,9 @@ final class CommitMarks {
         return "pledges/" + owner + "/";
     }
 
-    private void complain(String action, RuntimeException failure) {
+    private void complain(RuntimeException failure) {
         if (complaints.tryAcquire()) {
-            LOG.warn("Cannot {} a mark under {} in storage: {}", action, folder(owner.get()), failure.toString());
+            LOG.warn("Cannot delete a mark under {} in storage: {}", folder(owner.get()), failure.toString());
         }
     }
 }

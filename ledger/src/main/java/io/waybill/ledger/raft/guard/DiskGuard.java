@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft.guard;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.waybill.ledger.raft.engine.LogIds.reaches;
 import static java.util.Comparator.comparing;
 import static java.util.Comparator.naturalOrder;
@@ -12,6 +13,7 @@ import io.waybill.ledger.raft.Roster;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.Profile.Memory;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>Its disk is intact: sealed, with its vote, and not behind any mark that it left elsewhere. Then it is trusted
- *       at once.
+ *       at once, unless it stopped while it was {@link Vouching vouching}. No mark then shows how far it had got, so it needs
+ *       a floor, for which the leader or one trusted voter that is not vouching is enough.
  *   <li>A floor: the longest log among all other voters, or among the leader and enough others to overlap every
  *       majority that it was ever part of. Then it follows a leader, helps to elect only nodes that reach the floor,
  *       and is trusted once it does so itself.
@@ -44,6 +47,9 @@ public final class DiskGuard {
     private volatile Memory memory = Memory.UNKNOWN;
     private volatile String doubt = "It is starting";
     private volatile List<Member> voters;
+    private volatile boolean lacksOnlyAClosing;
+    private volatile boolean excused;
+    private Survey previous = new Survey(Map.of());
 
     /**
      * @param appliedIndex how far the store has got. That much was committed, even if the log has lost its end: a flipped
@@ -91,6 +97,21 @@ public final class DiskGuard {
         return least != null && reaches(candidatesLastEntry, least) && candidatesLastEntry.getIndex() >= appliedIndex;
     }
 
+    /** The operator's word that this disk did not go back, for a node that waits only because its note is unclosed. */
+    public void excuse() {
+        checkArgument(
+                !mayFollow(),
+                "Node %s does not wait for the other voters",
+                config.self().id());
+        checkArgument(
+                lacksOnlyAClosing,
+                "Node %s waits for another reason, so its disk is not trusted. %s",
+                config.self().id(),
+                doubt);
+        LOG.warn("Node {} trusts its disk on the operator's word", config.self().id());
+        excused = true;
+    }
+
     /** Called with each survey of this node's cluster until it is trusted. */
     void consider(Survey survey) {
         LogId own = engine.lastEntry();
@@ -109,18 +130,25 @@ public final class DiskGuard {
                             .formatted(appliedIndex));
             return;
         }
-        LogId stored = marks.stored();
-        LogId mark = latest(survey.profiles().values().stream(), Profile::askersMark, stored);
+        Marks.Stored read = marks.stored();
+        Marks.Stored stored = read == null ? Marks.Stored.NOTHING : read;
+        LogId mark = latest(survey.profiles().values().stream(), Profile::askersMark, stored.mark());
+        LogId reached = Comparators.max(mark, stored.closing());
         // A term is saved before any entry of it, so a lower one means that the file of the vote was lost.
-        if (!reaches(own, mark) || engine.term() < own.getTerm()) {
+        if (!reaches(own, reached) || engine.term() < own.getTerm()) {
             directory.seal(false);
         }
-        if (directory.isSealed() && stored != null) {
-            trust();
+        boolean intact = directory.isSealed() && read != null;
+        memory = !reaches(own, reached) ? Memory.LOST : read != null ? Memory.WHOLE : Memory.UNKNOWN;
+        lacksOnlyAClosing = intact && stored.isUnclosed();
+        if (!intact) {
+            findFloor(survey, own, mark, read);
+        } else if (lacksOnlyAClosing && !excused) {
+            findFloorOfUnclosed(survey, own);
         } else {
-            memory = !reaches(own, mark) ? Memory.LOST : stored != null ? Memory.WHOLE : Memory.UNKNOWN;
-            findFloor(survey, own, mark, stored != null);
+            trust();
         }
+        previous = survey;
     }
 
     /** This entry is committed and on this node's disk. */
@@ -131,35 +159,66 @@ public final class DiskGuard {
         }
     }
 
-    private void findFloor(Survey survey, LogId own, LogId mark, boolean markIsRead) {
-        List<Member> others =
-                voters.stream().filter(voter -> !voter.equals(config.self())).toList();
+    /** Every voter held what this one vouched for, so one that can vouch for nothing more has it all. */
+    private void findFloorOfUnclosed(Survey survey, LogId own) {
+        List<Member> others = otherVoters();
+        List<Profile> answers = survey.of(others);
+        // A voter whose promotion this node has not seen counts only with a longer log, which leads past that
+        // promotion.
+        boolean witnessed = others.stream().anyMatch(voter -> {
+            Profile answer = survey.profiles().get(voter);
+            return answer != null
+                    && answer.witness()
+                    && (engine.roster().voters().contains(voter) || !reaches(own, answer.lastEntry()));
+        });
+        if (witnessed || isLeaderAmong(answers, own) || survey.repeats(previous, others)) {
+            admit(latest(answers.stream(), Profile::lastEntry, null), answers);
+        } else if (answers.size() < others.size()) {
+            doubt(
+                    ("It stopped while commits needed no marks, so only another voter can show that its disk has them all."
+                                    + " If none will return, see `waybill cluster trust-disk --help`. It waits to compare logs with %s")
+                            .formatted(survey.silent(others)));
+        }
+    }
+
+    private void findFloor(Survey survey, LogId own, LogId mark, Marks.@Nullable Stored stored) {
+        List<Member> others = otherVoters();
         List<Profile> witnesses = survey.of(others);
         LogId longest = latest(witnesses.stream(), Profile::lastEntry, null);
         int needed = voters.size() - Roster.ofVoters(voters).majority() + 1;
         boolean empty = own.getIndex() == 0 && longest.getIndex() == 0;
         boolean allAnswered = witnesses.size() == others.size();
         // An unseen leader may still count what this node acknowledged, for entries that no witness has yet.
-        long term = latestTerm(witnesses);
-        boolean leaderSeen = witnesses.stream().anyMatch(witness -> witness.termLed() == term && term > 0);
-        if (witnesses.stream().filter(Profile::trusted).count() >= needed && (allAnswered || leaderSeen)) {
+        // Without the leader, an entry could reach one that has answered, and then leave one that has yet to.
+        boolean settled = isLeaderAmong(witnesses, mark) || survey.repeats(previous, others);
+        if (witnesses.stream().filter(Profile::trusted).count() >= needed && settled) {
             admit(Comparators.max(longest, mark), witnesses);
         } else if (!allAnswered) {
             doubt("Its disk is %s, so it waits to compare logs with %s".formatted(condition(), survey.silent(others)));
-        } else if (!markIsRead) {
+        } else if (stored == null) {
             doubt("Its disk is %s, and it cannot read its progress mark in storage".formatted(condition()));
-        } else if (!reaches(Comparators.max(own, longest), mark)) {
-            doubt("No voter's disk has entry %d, which was committed. Bring back a newer disk, or restore a backup"
-                    .formatted(mark.getIndex()));
+        } else if (!reaches(Comparators.max(own, longest), Comparators.max(mark, stored.closing()))) {
+            doubt("No voter's disk has entry %d, which this one once had. Bring back a newer disk, or restore a backup"
+                    .formatted(Comparators.max(mark, stored.closing()).getIndex()));
         } else if (count(Memory.LOST, witnesses) > voters.size() - needed) {
             doubt("Most voters' disks are empty or old, so commits may be lost. Salvage the newest, and restore that");
         } else if (empty && count(Memory.LOST, witnesses) > 0) {
             doubt("Every voter's disk is empty, but this cluster has held data. Restore a backup");
         } else if (count(Memory.WHOLE, witnesses) < (empty ? witnesses.size() + 1 : needed)) {
             doubt("Its disk is %s, and it waits for the others to read their marks".formatted(condition()));
-        } else {
+        } else if (settled) {
             admit(Comparators.max(longest, mark), witnesses);
         }
+    }
+
+    private List<Member> otherVoters() {
+        return voters.stream().filter(voter -> !voter.equals(config.self())).toList();
+    }
+
+    /** Whether one of them leads a term that none of them has passed, nor an entry that this node has held. */
+    private static boolean isLeaderAmong(List<Profile> profiles, LogId held) {
+        long term = Math.max(latestTerm(profiles), held.getTerm());
+        return term > 0 && profiles.stream().anyMatch(profile -> profile.termLed() == term);
     }
 
     private long count(Memory wanted, List<Profile> witnesses) {

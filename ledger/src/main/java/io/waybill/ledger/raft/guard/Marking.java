@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft.guard;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
@@ -16,9 +17,10 @@ import io.waybill.ledger.raft.engine.Peers;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,13 +31,26 @@ public final class Marking {
     private static final long RETRY_MILLIS = 100;
     private static final long STALL_NANOS = MILLISECONDS.toNanos(2000);
 
+    /** Marks overlap, so that an entry waits for one write and not also for the rest of another. This bounds their rate. */
+    private static final int MAX_OVERLAP = 8;
+
+    private static final long SPACING_NANOS = CommitGate.GRACE.toNanos();
+
+    /** The requests that one voter has yet to answer. */
+    private static final class Asked {
+        int unanswered;
+        LogId highest = new LogId();
+        long nextAt;
+    }
+
     private final MachineClock clock;
     private final Engine engine;
     private final Network network;
     private final DiskGuard guard;
     private final Marks marks;
     private final Runnable fence;
-    private final Set<PeerId> asked = ConcurrentHashMap.newKeySet();
+    private final Map<PeerId, Asked> asked = new HashMap<>();
+    private final AtomicBoolean lookingAgain = new AtomicBoolean();
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private long firstWaiting;
     private long waitingSince;
@@ -52,7 +67,7 @@ public final class Marking {
     }
 
     public void serve(Dispatcher dispatcher) {
-        engine.gate().onLag(this::ask);
+        engine.gate().onWait(this::askIfNeeded);
         dispatcher.answer(
                 Topic.MARK,
                 (_, body) ->
@@ -67,6 +82,9 @@ public final class Marking {
     /** The last voter has from one call to the next to make a tick's marks needless. */
     public void pulse() {
         long first = engine.gate().firstWaiting();
+        if (engine.gate().lacksBasis()) {
+            ask();
+        }
         if (first == 0 || first != firstWaiting) {
             firstWaiting = first;
             waitingSince = clock.nanoTime();
@@ -79,9 +97,23 @@ public final class Marking {
         }
     }
 
+    /** While entries wait, it looks again after each grace, since nothing else tells of a voter that stays silent. */
+    private void askIfNeeded() {
+        if (engine.gate().needsMarks()) {
+            ask();
+        }
+        if (engine.gate().firstWaiting() != 0 && !stalled && !lookingAgain.getAndSet(true)) {
+            CompletableFuture.delayedExecutor(SPACING_NANOS, NANOSECONDS, Engine.THREADS)
+                    .execute(() -> {
+                        lookingAgain.set(false);
+                        askIfNeeded();
+                    });
+        }
+    }
+
     private void ask() {
         engine.gate().wantedMarks().forEach((voter, entry) -> {
-            if (asked.add(voter)) {
+            if (mayAsk(voter, entry)) {
                 byte[] request = LogIds.write(entry, new Packer()).pack();
                 var _ = network.call(Peers.member(voter.getEndpoint()), Topic.MARK, request, TIMEOUT_MILLIS)
                         .whenCompleteAsync((_, failure) -> answered(voter, entry, failure == null), Engine.THREADS);
@@ -89,14 +121,32 @@ public final class Marking {
         });
     }
 
+    private synchronized boolean mayAsk(PeerId voter, LogId entry) {
+        Asked before = asked.computeIfAbsent(voter, _ -> new Asked());
+        boolean may = before.unanswered == 0
+                || (before.unanswered < MAX_OVERLAP
+                        && !LogIds.reaches(before.highest, entry)
+                        && clock.nanoTime() - before.nextAt >= 0);
+        if (may) {
+            before.unanswered++;
+            before.highest = entry;
+            before.nextAt = clock.nanoTime() + SPACING_NANOS;
+        }
+        return may;
+    }
+
     private void answered(PeerId voter, LogId entry, boolean stored) {
         if (stored) {
             engine.gate().marked(voter, entry);
-            asked.remove(voter);
-            ask();
+            release(voter);
+            askIfNeeded();
         } else {
-            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS).execute(() -> asked.remove(voter));
+            CompletableFuture.delayedExecutor(RETRY_MILLIS, MILLISECONDS).execute(() -> release(voter));
         }
+    }
+
+    private synchronized void release(PeerId voter) {
+        asked.computeIfPresent(voter, (_, before) -> --before.unanswered == 0 ? null : before);
     }
 
     /** An earlier term's entry could lower the mark. */

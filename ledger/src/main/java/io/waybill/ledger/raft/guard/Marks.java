@@ -42,10 +42,33 @@ import org.slf4j.LoggerFactory;
  * store also leads from the founders to the present members, once those differ.
  */
 public final class Marks {
+    /** What a node left in storage before it started. A location's note is there only if it has one. */
+    record Stored(LogId mark, List<Notes.Last> notes) {
+        static final Stored NOTHING = new Stored(new LogId(), List.of());
+
+        boolean isUnclosed() {
+            return notes.stream().anyMatch(Notes.Last::isUnclosed);
+        }
+
+        /** How far its log had got when it last closed. Unlike a mark, that may never have been committed. */
+        LogId closing() {
+            return notes.stream()
+                    .flatMap(note -> Stream.ofNullable(note.closing()))
+                    .reduce(new LogId(), Comparators::max);
+        }
+
+        Stored and(Stored more) {
+            return new Stored(
+                    Comparators.max(mark, more.mark),
+                    Stream.concat(notes.stream(), more.notes.stream()).toList());
+        }
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
     private static final int FORMAT = 1;
     private static final Duration WRITE_WAIT = Duration.ofSeconds(5);
     private static final Duration LATELY = Duration.ofSeconds(10);
+    private static final Duration FRESH = Duration.ofSeconds(3);
     private static final Duration FURTHER_LOCATIONS_WAIT = Duration.ofSeconds(3);
 
     private final RaftConfig config;
@@ -56,16 +79,17 @@ public final class Marks {
     private final AtomicBoolean urgent = new AtomicBoolean();
     private long idleCalls;
     private volatile long storedAt;
+    private volatile long publishedAt;
     private final Lock writing = new ReentrantLock();
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
-    private final Slot<LogId> progress = progressSlot(this::progressName);
+    private final Slot<LogId> progress = new Slot<>(this::progressName, LogIds::write);
+    private final Reading<Stored> ownStored = new Reading<>(this::storedIn, Stored::and, Stored.NOTHING);
+    private final Notes notes = new Notes(this::progressName);
     private final CommitMarks commitMarks;
-    private final Slot<List<Member>> members = new Slot<>(
-            this::membersName,
-            Member::writeAll,
-            Member::readAll,
-            _ -> List.of(),
+    private final Slot<List<Member>> members = new Slot<>(this::membersName, Member::writeAll);
+    private final Reading<List<Member>> storedMembers = new Reading<>(
+            location -> unpack(location.read(membersName()), Member::readAll, List.of()),
             (some, more) ->
                     Stream.concat(some.stream(), more.stream()).distinct().toList(),
             List.of());
@@ -74,6 +98,7 @@ public final class Marks {
         this.config = config;
         this.directory = directory;
         this.storedAt = config.clock().nanoTime() - LATELY.toNanos();
+        this.publishedAt = storedAt;
         this.commitMarks = new CommitMarks(config.marks(), config.clock(), this::progressName);
     }
 
@@ -102,7 +127,7 @@ public final class Marks {
     /** For a node that has left no mark yet, and is about to join another cluster. */
     void forget() {
         ofPeers.clear();
-        progress.reading = null;
+        ownStored.forget();
     }
 
     LogId of(String peer) {
@@ -115,8 +140,25 @@ public final class Marks {
 
     /** What this node published before it started, or null while the mark store does not answer. */
     @Nullable
-    LogId stored() {
-        return progress.read();
+    Stored stored() {
+        return ownStored.read();
+    }
+
+    /** Its highest notes of that time, beginning with the first location's, or none while the mark store does not answer. */
+    List<Notes.Last> lastNotes() {
+        Stored stored = stored();
+        MarkStore first = config.marks().locations().getFirst();
+        if (stored == null) {
+            return List.of();
+        }
+        return stored.notes.stream().anyMatch(note -> note.location().equals(first))
+                ? stored.notes
+                : Stream.concat(Stream.of(new Notes.Last(first, 0, null)), stored.notes.stream())
+                        .toList();
+    }
+
+    Notes notes() {
+        return notes;
     }
 
     /** The marks that the nodes of this cluster have published. Waits for the mark store. */
@@ -124,19 +166,19 @@ public final class Marks {
         return config.marks().locations().stream()
                 .flatMap(location -> location.list(DataDirectory.name(directory.cluster()) + "/").stream())
                 .distinct()
-                .map(name -> progressSlot(() -> name).fetch())
+                .map(name -> new Reading<>(location -> markIn(location, name), Comparators::max, new LogId()).fetch())
                 .toList();
     }
 
     /** The last recorded members, none if they have always been the founders, or null while that is unknown. */
     @Nullable
     List<Member> laterMembers() {
-        return members.read();
+        return storedMembers.read();
     }
 
     /** The same as storage has them now. Waits for it, and throws if it does not answer. */
     List<Member> latestMembers() {
-        return members.fetch();
+        return storedMembers.fetch();
     }
 
     /** Whether storage has lately taken a mark of this node. */
@@ -144,12 +186,19 @@ public final class Marks {
         return config.clock().nanoTime() - storedAt < LATELY.toNanos();
     }
 
+    /** Whether its background mark is at most a few seconds behind what it has applied. */
+    boolean areFresh() {
+        return config.clock().nanoTime() - publishedAt < FRESH.toNanos();
+    }
+
     /** Writes at every call while commands are applied, and otherwise at every fifth. */
     public void publish(List<Member> present) {
         commitMarks.tidySoon();
         if ((urgent.getAndSet(false) || ++idleCalls % 5 == 0 || !areStored()) && own().getIndex() > 0) {
+            long began = config.clock().nanoTime();
             if (save(present)) {
                 storedAt = config.clock().nanoTime();
+                publishedAt = began;
             }
         }
     }
@@ -158,7 +207,7 @@ public final class Marks {
     void leave(LogId entry, List<Member> present) {
         own.accumulateAndGet(entry, Comparators::max);
         // Those are found by listing them.
-        if (!(config.marks().canList() ? commitMarks.write(entry, pack(entry, LogIds::write)) : save(present))) {
+        if (!(config.marks().canList() ? commitMarks.write(entry, packEntry(entry)) : save(present))) {
             throw new UnavailableException("Cannot write the mark to storage");
         }
         storedAt = config.clock().nanoTime();
@@ -183,14 +232,33 @@ public final class Marks {
         }
     }
 
-    private Slot<LogId> progressSlot(Supplier<String> name) {
-        return new Slot<>(
-                name,
-                LogIds::write,
-                LogIds::read,
-                location -> CommitMarks.in(location, name.get()).stream().reduce(new LogId(), Comparators::max),
-                Comparators::max,
-                new LogId());
+    private Stored storedIn(MarkStore location) {
+        CompletableFuture<Notes.Last> note =
+                CompletableFuture.supplyAsync(() -> notes.lastIn(location), Engine.THREADS);
+        LogId mark = markIn(location, progressName());
+        return new Stored(mark, note.join().number() == 0 ? List.of() : List.of(note.join()));
+    }
+
+    private static LogId markIn(MarkStore location, String owner) {
+        LogId published = unpack(location.read(owner), LogIds::read, new LogId());
+        return CommitMarks.in(location, owner).stream().reduce(published, Comparators::max);
+    }
+
+    static byte[] packEntry(LogId entry) {
+        return pack(entry, LogIds::write);
+    }
+
+    static LogId unpackEntry(byte[] bytes) {
+        return unpack(bytes, LogIds::read, new LogId());
+    }
+
+    private static <T> T unpack(byte @Nullable [] bytes, Function<Unpacker, T> reader, T absent) {
+        if (bytes == null) {
+            return absent;
+        }
+        Unpacker in = new Unpacker(bytes);
+        checkState(in.tag() == FORMAT, "It has an unknown format");
+        return reader.apply(in);
     }
 
     private static <T> byte[] pack(T value, BiFunction<T, Packer, Packer> writer) {
@@ -207,44 +275,21 @@ public final class Marks {
         return "voters/" + Hashing.murmur3_128().hashString(founders, UTF_8);
     }
 
-    /** One value in the mark store, read once from all its locations, and written to the first when it changes. */
+    private void complain(RuntimeException failure) {
+        if (complaints.tryAcquire()) {
+            LOG.warn("Cannot use the marks of {} in storage: {}", progressName(), failure.toString());
+        }
+    }
+
+    /** One value in the first location of the mark store, which is written when it changes. */
     private final class Slot<T> {
         private final Supplier<String> name;
         private final BiFunction<T, Packer, Packer> writer;
-        private final Function<Unpacker, T> reader;
-        /** What else a location has that counts towards the value. */
-        private final Function<MarkStore, T> beside;
-
-        private final BinaryOperator<T> merger;
-        private final T absent;
-        private @Nullable CompletableFuture<T> reading;
         private @Nullable T written;
 
-        Slot(
-                Supplier<String> name,
-                BiFunction<T, Packer, Packer> writer,
-                Function<Unpacker, T> reader,
-                Function<MarkStore, T> beside,
-                BinaryOperator<T> merger,
-                T absent) {
+        Slot(Supplier<String> name, BiFunction<T, Packer, Packer> writer) {
             this.name = name;
             this.writer = writer;
-            this.reader = reader;
-            this.beside = beside;
-            this.merger = merger;
-            this.absent = absent;
-        }
-
-        /** Waits only briefly. A slow read goes on, for a later call. */
-        @Nullable
-        T read() {
-            if (reading == null || reading.isCompletedExceptionally()) {
-                reading = CompletableFuture.supplyAsync(this::fetch, Engine.THREADS);
-            }
-            return reading.copy()
-                    .orTimeout(100, MILLISECONDS)
-                    .exceptionally(_ -> null)
-                    .join();
         }
 
         boolean write(T value) {
@@ -259,9 +304,38 @@ public final class Marks {
                 return false;
             }
         }
+    }
+
+    /** One value, read once from all the locations of the mark store. */
+    private final class Reading<T> {
+        private final Function<MarkStore, T> reader;
+        private final BinaryOperator<T> merger;
+        private final T absent;
+        private @Nullable CompletableFuture<T> reading;
+
+        Reading(Function<MarkStore, T> reader, BinaryOperator<T> merger, T absent) {
+            this.reader = reader;
+            this.merger = merger;
+            this.absent = absent;
+        }
+
+        /** Waits only briefly. A slow read goes on, for a later call. */
+        synchronized @Nullable T read() {
+            if (reading == null || reading.isCompletedExceptionally()) {
+                reading = CompletableFuture.supplyAsync(this::fetch, Engine.THREADS);
+            }
+            return reading.copy()
+                    .orTimeout(100, MILLISECONDS)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+
+        synchronized void forget() {
+            reading = null;
+        }
 
         /** Once the first location has the value, the node waits only briefly for another, and not if that is down. */
-        private T fetch() {
+        T fetch() {
             List<MarkStore> locations = config.marks().locations();
             T first = fetch(locations.getFirst());
             return locations.stream()
@@ -279,23 +353,10 @@ public final class Marks {
 
         private T fetch(MarkStore location) {
             try {
-                byte[] bytes = location.read(name.get());
-                T more = beside.apply(location);
-                if (bytes == null) {
-                    return more;
-                }
-                Unpacker in = new Unpacker(bytes);
-                checkState(in.tag() == FORMAT, "It has an unknown format");
-                return merger.apply(reader.apply(in), more);
+                return reader.apply(location);
             } catch (RuntimeException e) {
                 complain(e);
                 throw e;
-            }
-        }
-
-        private void complain(RuntimeException failure) {
-            if (complaints.tryAcquire()) {
-                LOG.warn("Cannot use the mark {} in storage: {}", name.get(), failure.toString());
             }
         }
     }

@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * @param askersMark how far the asker once said that its own disk had got
  * @param clockConfirmed whether a majority of the wall clocks has agreed with {@code ledgerMillis}
  * @param storesMarks whether storage has lately taken its mark, without which its vote commits nothing
+ * @param life a random number, which changes when the node restarts, or 0 from a release that never vouches
+ * @param witness whether it was a trusted voter and not vouching, just before it read {@code lastEntry}
  */
 public record Profile(
         long cluster,
@@ -33,7 +35,9 @@ public record Profile(
         boolean clockConfirmed,
         List<Member> voters,
         Memory memory,
-        boolean storesMarks) {
+        boolean storesMarks,
+        long life,
+        boolean witness) {
     /** Whether a node's log reaches the marks that it left elsewhere. */
     public enum Memory {
         UNKNOWN,
@@ -53,6 +57,8 @@ public record Profile(
         return Member.writeAll(voters, out)
                 .tag(memory.ordinal())
                 .flag(storesMarks)
+                .fixed(life)
+                .flag(witness)
                 .pack();
     }
 
@@ -72,6 +78,8 @@ public record Profile(
                 in.flag(),
                 Member.readAll(in),
                 Memory.values()[in.tag()],
-                in.flag());
+                in.flag(),
+                in.hasMore() ? in.fixed() : 0,
+                in.hasMore() && in.flag());
     }
 }

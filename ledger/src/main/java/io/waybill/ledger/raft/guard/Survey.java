@@ -32,6 +32,18 @@ public record Survey(Map<Member, Profile> profiles) {
         return members.stream().map(profiles::get).filter(Objects::nonNull).toList();
     }
 
+    /** Whether all these answered both surveys, with no restart and no new entry between. That is one moment's picture. */
+    boolean repeats(Survey earlier, Collection<Member> members) {
+        return members.stream().allMatch(member -> {
+            Profile now = profiles.get(member);
+            Profile then = earlier.profiles.get(member);
+            return now != null
+                    && then != null
+                    && now.life() == then.life()
+                    && now.lastEntry().equals(then.lastEntry());
+        });
+    }
+
     List<String> silent(Collection<Member> members) {
         return members.stream()
                 .filter(member -> !profiles.containsKey(member))

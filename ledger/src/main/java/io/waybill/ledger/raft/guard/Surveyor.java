@@ -14,6 +14,7 @@ import io.waybill.ledger.raft.guard.LedgerClock.Reading;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
+import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
@@ -66,15 +67,21 @@ public final class Surveyor {
         this.storageClock = new StorageClock(config);
     }
 
-    public void serve(Dispatcher dispatcher, BooleanSupplier ready) {
+    public void serve(Dispatcher dispatcher, Vouching vouching, BooleanSupplier ready) {
+        long life = new SecureRandom().nextLong();
         dispatcher.answer(Topic.PROFILE, (asker, _) -> {
+            // These come before the log is read, so that the log has all that the node held when they were true.
+            boolean witness = guard.isTrusted()
+                    && !vouching.isVouching()
+                    && engine.roster().voters().contains(config.self());
+            long termLed = leadership.termLed();
             Profile profile = new Profile(
                     directory.cluster(),
                     guard.isTrusted(),
                     ready.getAsBoolean(),
                     engine.lastEntry(), // before the term, so that no later leader can have cut it short unseen
                     engine.term(),
-                    leadership.termLed(),
+                    termLed,
                     marks.own(),
                     marks.of(asker),
                     config.clock().wallMillis(),
@@ -82,7 +89,9 @@ public final class Surveyor {
                     clock.isConfirmed(),
                     engine.roster().voters(),
                     guard.memory(),
-                    marks.areStored());
+                    marks.areStored(),
+                    life,
+                    witness);
             return CompletableFuture.completedFuture(profile.pack());
         });
     }

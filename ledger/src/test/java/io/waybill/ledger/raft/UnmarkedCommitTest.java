@@ -1,0 +1,281 @@
+package io.waybill.ledger.raft;
+
+import static com.google.common.base.Preconditions.checkState;
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.bytes;
+import static io.waybill.ledger.raft.TestCluster.insert;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.net.Topic.Lane;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A healthy cluster commits without marks, and never serves without such a commit while any disk holds it. */
+class UnmarkedCommitTest extends ForgetfulDisks {
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "5, false"})
+    void disksThatGoBackByAMomentDoNotElectWithoutTheLastHolder(int voters, boolean holderLeads) throws IOException {
+        commitUnmarked(voters);
+        String holder = holderLeads
+                ? cluster.leader()
+                : cluster.others(cluster.leader()).getFirst();
+        List<String> forgetful = cluster.others(holder);
+        losePower();
+        rollBackAndStart(forgetful);
+
+        assertAllWaitFor(holder);
+        cluster.start(holder);
+        assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "acknowledged"));
+        cluster.assertReplicasAgree();
+    }
+
+    /** What every disk has lost is noticed only once a background mark or a closing mark has it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"\\p{XDigit}{16}/.*", "closings/.*"})
+    void votersThatAllGoBackBehindAnyMarkDoNotServe(String written) throws IOException {
+        commitUnmarked(3);
+        List<String> ids = cluster.ids();
+        cluster.marks.beforeWrite = name -> checkState(name.matches(written));
+        cluster.time.resume();
+        ids.forEach(written.startsWith("closings") ? cluster::awaitClosed : this::awaitMarkOfTheCommit);
+        losePower();
+        rollBackAndStart(ids);
+
+        await().until(() -> ids.stream().allMatch(id -> problemOf(id).startsWith("No voter's disk has")));
+        assertNoLeader();
+    }
+
+    @Test
+    void aVoterThatHasNoFloorDoesNotCloseItsNoteWhenItStops() throws IOException {
+        commitUnmarked(3);
+        losePower();
+        rollBackAndStart(List.of("n1", "n2"));
+        assertAllWaitFor("n3");
+
+        List.of("n1", "n2").forEach(cluster::stop);
+        List.of("n1", "n2").forEach(cluster::start);
+
+        assertAllWaitFor("n3");
+    }
+
+    @Test
+    void closingMarksShowTwoDisksThatWentBackAfterTheThirdHadGone() throws IOException {
+        commitUnmarked(3);
+        cluster.marks.beforeWrite = name -> checkState(name.startsWith("closings/"));
+        cluster.crash("n3");
+        cluster.time.resume();
+        cluster.awaitClosed("n1", "n2");
+        losePower();
+        rollBackAndStart(List.of("n1", "n2"));
+
+        assertAllWaitFor("n3");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.node("n1").trustDisk())
+                .withMessageContaining("another reason");
+    }
+
+    /** The leader could still count the restarted voter's reply, for an entry that is on its way to the other. */
+    @Test
+    void aVoterThatStillVouchesGivesNoFloorUntilItHasStopped() throws IOException {
+        commitUnmarked(3);
+        String leader = cluster.leader();
+        String restarted = cluster.others(leader).getFirst();
+        cluster.isolate(leader);
+        cluster.crash(restarted);
+        rollBackAndStart(List.of(restarted));
+        await().until(() -> problemOf(restarted).endsWith("with [" + leader + "]"));
+        await().during(Duration.ofSeconds(2))
+                .until(() -> !Connection.guardOf(cluster.node(restarted)).mayFollow());
+
+        cluster.marks.beforeWrite = _ -> {};
+        cluster.time.resume();
+        assertThat(cluster.has(restarted, "acknowledged")).isTrue();
+    }
+
+    @Test
+    void aFollowerThatGoesBackByAMomentCatchesUpFromTheLeader() throws IOException {
+        commitUnmarked(3);
+        String follower = cluster.others(cluster.leader()).getFirst();
+        cluster.crash(follower);
+        cluster.marks.beforeWrite = _ -> {};
+        cluster.time.resume();
+        rollBackAndStart(List.of(follower));
+
+        assertThat(cluster.has(follower, "acknowledged")).isTrue();
+        cluster.assertReplicasAgree();
+    }
+
+    @Test
+    void allVotersResumeAfterAPowerCutAndCommitWithoutMarksAgain() throws IOException {
+        commitUnmarked(3);
+        losePower();
+
+        assertThat(cluster.startAll().ids()).allMatch(id -> cluster.has(id, "acknowledged"));
+        cluster.awaitVouching();
+    }
+
+    @Test
+    void twoOfThreeResumeAfterAPowerCutOnceTheOperatorTrustsOneDisk() throws IOException {
+        commitUnmarked(3);
+        losePower();
+        rollBackAndStart(List.of("n1"));
+        cluster.start("n2");
+        assertAllWaitFor("n3");
+        assertThat(problemOf("n1")).contains("waybill cluster trust-disk");
+
+        cluster.node("n1").trustDisk();
+
+        assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "acknowledged"));
+        cluster.write("n1", "later");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> cluster.node("n1").trustDisk())
+                .withMessageContaining("does not wait");
+    }
+
+    @Test
+    void twoOfThreeResumeAloneAfterACleanStop() {
+        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster.write("n1", "acknowledged");
+        cluster.ids().parallelStream().forEach(cluster::stop);
+
+        assertTwoResume();
+    }
+
+    @Test
+    void twoOfThreeResumeAloneIfThePowerFailsWhileTheyAreIdle() {
+        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster.write("n1", "acknowledged");
+        cluster.awaitClosed("n1", "n2", "n3");
+        cluster.close();
+
+        assertTwoResume();
+    }
+
+    @Test
+    void aVoterThatClosedWhenAnotherWentLetsThatOneResumeWithoutTheThird() {
+        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster.crash("n1");
+        cluster.write("n3", "acknowledged");
+        cluster.awaitClosed("n2");
+        cluster.close();
+
+        assertTwoResume();
+    }
+
+    @Test
+    void votersCloseTheirNotesUnderLoadWhileAnotherLags() {
+        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        String leader = cluster.leader();
+        List<String> followers = cluster.others(leader);
+
+        await().until(() -> {
+            Connection.between(cluster.node(leader), followers.getFirst(), Lane.LOG)
+                    .forEach(Connection::loseReplies);
+            cluster.touch(leader);
+            return cluster.isClosed(leader) && cluster.isClosed(followers.getLast());
+        });
+    }
+
+    @Test
+    void anUnclosedNoteCountsWhenAnotherLocationComesFirst() throws IOException {
+        commitUnmarked(3);
+        losePower();
+        TestCluster.MemoryMarks former = new TestCluster.MemoryMarks();
+        former.stored.putAll(cluster.marks.stored);
+        cluster.marks.stored.clear();
+        cluster.marks.further.add(former);
+        rollBackAndStart(List.of("n1", "n2"));
+        assertAllWaitFor("n3");
+
+        cluster.start("n3");
+        assertThat(cluster.has("n1", "acknowledged")).isTrue();
+        await().until(() -> TestCluster.isClosedIn(former, "n1"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingCommitsOnceStorageHasRefusedReadsOrWritesForSeconds(boolean reads) {
+        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        if (reads) {
+            cluster.marks.beforeRead = _ -> checkState(false);
+        } else {
+            cluster.marks.beforeWrite = _ -> checkState(false);
+        }
+        cluster.outlastVouching();
+
+        CompletableFuture<Verdict> verdict = cluster.node("n1").propose(insert("during", bytes("")));
+        await().during(Duration.ofSeconds(3)).until(() -> !verdict.isDone());
+
+        cluster.marks.beforeRead = cluster.marks.beforeWrite = _ -> {};
+        assertThat(verdict.join()).isEqualTo(new Verdict.Applied());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void nobodyOpensANoteIfOneVoterMarksEveryCommitOrVotesAlone(int voters) {
+        cluster = new TestCluster(root, voters);
+        cluster.tuning = config -> config.marksEveryCommit(config.self().id().equals("n3"));
+        cluster.startAll();
+
+        await().during(Duration.ofSeconds(3)).until(() -> {
+            cluster.touch("n1");
+            return cluster.marks.list("notes/").isEmpty();
+        });
+    }
+
+    /** Commits a row while storage takes no write, and keeps each disk as it was just before. The clocks stay stopped. */
+    private void commitUnmarked(int voters) throws IOException {
+        cluster = new TestCluster(root, voters);
+        cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(2));
+        cluster.startAll().stopTimeWhileVouching();
+        cluster.marks.beforeWrite = _ -> checkState(false);
+        for (String id : cluster.ids()) {
+            DiskFaults.snapshot(cluster.directory(id), root.resolve("old-" + id));
+        }
+        cluster.write(cluster.leader(), "acknowledged");
+    }
+
+    private void awaitMarkOfTheCommit(String id) {
+        await().until(() -> cluster.node(id).rows().get(bytes("acknowledged")) != null);
+        cluster.awaitMarkOf(id);
+    }
+
+    private void losePower() {
+        cluster.close();
+        cluster.marks.beforeWrite = _ -> {};
+        cluster.time.resume();
+    }
+
+    private void rollBackAndStart(List<String> ids) throws IOException {
+        for (String id : ids) {
+            DiskFaults.rollBack(cluster.directory(id), root.resolve("old-" + id));
+            cluster.start(id);
+        }
+    }
+
+    private void assertAllWaitFor(String absent) {
+        await().untilAsserted(() -> assertThat(cluster.ids())
+                .extracting(this::problemOf)
+                .allMatch(text -> text.endsWith("[" + absent + "]")));
+        assertNoLeader();
+    }
+
+    private void assertTwoResume() {
+        cluster.start("n1");
+        cluster.start("n2");
+        assertThat(cluster.has("n2", "acknowledged")).isTrue();
+        cluster.write("n1", "later");
+    }
+
+    private String problemOf(String id) {
+        return String.valueOf(cluster.node(id).status().problem());
+    }
+}
