@@ -42,6 +42,26 @@ commands are rare. I rejected "start at once for a second after marks have won":
 
 **Overlap is paced.** A busy leader appends up to 500 rounds a second, and a mark for each would be 1,000 requests a second for each voter, with the deletions. One every 10 ms adds 5 ms on average.
 
+## What it gains
+
+This change alone, against its parent, in turn on an otherwise idle machine with 32 AMD EPYC vCPUs. The load is the peak's mix with slow blobs (25 ms median, 150 ms p99) at
+`--scale 0.4 --rehearse 15`, cut to 48 s with 10 s of warm-up and no existing keys. The leader is killed at 36 s and returns at 46 s. No run was void or broke a promise.
+The host withheld CPU in the first pair: 214 s from the parent, where two commits gave up, and 21 s from the change.
+
+| | Before | After |
+| --- | --- | --- |
+| Healthy: commit p50, ms | 690; 285; 287 | 197; 170; 171 |
+| Append p99 of our client, worst group | 17,744; 585; 689 | 1,155; 360; 410 |
+| The same for stock clients | 8,708; 855; 836 | 1,434; 702; 706 |
+| With a voter out: commit p50 | 471; 351; 304 | 237; 238; 239 |
+| Append p99 of our client | 1,075; 772; 684 | 557; 570; 566 |
+| The same for stock clients | 1,874; 1,143; 1,009 | 919; 1,069; 985 |
+| Longest gap between commits, ms | 1,374; 448; 361 | 324; 432; 400 |
+| Nodes' CPU, cores | 12.7; 11.7; 11.0 | 12.4; 12.2; 12.5 |
+
+The healthy p50 is within 8 ms of what dropping the wait outright gave in earlier runs (162 to 164). The gain with a voter out is the overlap's. CPU was higher in both undisturbed pairs, by 0.5 and 1.5 cores,
+and I did not find out why. One guess is that commits which no longer wait together are applied and read in smaller batches.
+
 ## What it costs
 
 - After a power cut of a busy cluster, a majority is no longer enough. It takes all voters, or `waybill cluster trust-disk`. That includes a third voter whose log no longer opens: it may be
@@ -55,3 +75,4 @@ commands are rare. I rejected "start at once for a second after marks have won":
 
 I expected dozens of the ledger's tests to fail. Two of 273 did, because a test's first command commits with marks, and most tests are over before the notes are open. So the suite said little about the
 new rule, and several tests passed by luck of timing. To find those I ran it once more with every cluster made to vouch before its test began.
+Six failed then, all tests that send no command before their crash and so never vouch by themselves.

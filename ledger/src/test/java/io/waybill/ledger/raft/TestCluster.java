@@ -250,7 +250,8 @@ public final class TestCluster implements AutoCloseable {
             awaitVouching();
             time.stop();
             // A voter that was about to close has done so by the time that a second command has committed.
-            return vouchesAfterACommand() && vouchesAfterACommand();
+            touch(leader());
+            return vouchesAfterACommand();
         });
     }
 
@@ -282,7 +283,7 @@ public final class TestCluster implements AutoCloseable {
     static boolean isClosedIn(MemoryMarks location, String id) {
         return location.list("notes/").stream()
                 .filter(name -> name.contains("/" + id + "/"))
-                .max(Comparator.comparing(String::length).thenComparing(Comparator.naturalOrder()))
+                .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
                 .map(name -> location.stored.containsKey(name.replace("notes/", "closings/")))
                 .orElse(true);
     }
