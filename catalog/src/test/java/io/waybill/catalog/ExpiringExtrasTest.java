@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +96,44 @@ class ExpiringExtrasTest extends OnOneTable {
         assertCannotTell(commit(Prepared.append(table, old)));
     }
 
+    @Test
+    @ExpectedToFail("Only manifests that the expiry has deleted named the file, so no guard sees it")
+    void aFileThatExpiredStepsAddedAndCompactedIsNotAddedAgain() {
+        DataFile output = file(table);
+        land(Prepared.of(table, this::append)
+                .then(draft -> compact(draft, added, output).commit())
+                .then(this::appendAnother)
+                .then(ExpiringExtrasTest::expire));
+        catalog.io.addFile(added.location(), new byte[1]);
+
+        assertThat(commit(Prepared.append(table, added)).status()).isEqualTo(422);
+    }
+
+    /** The delete lands while the first compaction runs, and the library takes it for older than all the data. */
+    @Test
+    @ExpectedToFail("Nothing that is left shows that the second compaction read its input without the delete file")
+    void deletedRowsDoNotComeBackThroughTwoExpiredCompactions() {
+        table.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
+                        .ofEqualityDeletes(1)
+                        .withPath(Lake.write(table))
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        appendAnother(table);
+        catalog.failOver();
+
+        Reply reply = commit(Prepared.of(
+                        table,
+                        draft ->
+                                compact(draft, old, added).dataSequenceNumber(1).commit())
+                .then(draft -> compact(draft, added, file(table)).commit())
+                .then(ExpiringExtrasTest::expire));
+
+        assertThat(reply.status()).isNotEqualTo(200);
+    }
+
     /** Iceberg 1.10 leaves the row ids out of a manifest that it filters, so the files that stay get new ones. */
     @Test
     void aTransactionLandsThoughAnExpiredStepGaveOldFilesNewRowIds() {
@@ -117,6 +157,17 @@ class ExpiringExtrasTest extends OnOneTable {
 
     private void append(Table draft) {
         draft.newAppend().appendFile(added).commit();
+    }
+
+    private void appendAnother(Table draft) {
+        draft.newAppend().appendFile(file(table)).commit();
+    }
+
+    private static RewriteFiles compact(Table draft, DataFile input, DataFile output) {
+        return draft.newRewrite()
+                .validateFromSnapshot(draft.currentSnapshot().snapshotId())
+                .deleteFile(input)
+                .addFile(output);
     }
 
     private static void analyze(Table draft) {
