@@ -55,6 +55,9 @@ Now it lands as sent only where those files are gone or have no entry, so that n
 - **A confined writer that keeps an outside file.** The census could vouch for the file, but it holds 64 bits of a hash that is not cryptographic, and the writer chooses its own files' names. Access outranks this rare case.
 - **A delete file that is itself gone.** A plain catalog lands that with the deleted rows back. An unreadable table is the honest answer.
 
+A tester then showed that a rerun which has deleted those files can be such an update too, so no rerun lands with its changes any more
+([breaking the rules by cause](bugs/breaking-the-rules-by-cause.md)).
+
 ## What is given up
 
 - A snapshot keeps numbers that a commit to another branch has taken meanwhile. Only `REPLACE TABLE` gets that far, and on a plain catalog it would erase the other commit.

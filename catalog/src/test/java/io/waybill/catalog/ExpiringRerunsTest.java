@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The rerun of a transaction with an expiry has deleted files of its first run before the catalog hears of it. */
 @ParameterizedClass
@@ -91,24 +90,20 @@ class ExpiringRerunsTest extends OnOneTable {
     }
 
     @Test
-    void theRerunOfAnOverwriteTakesThePlaceOfTheFirstWhoseFilesItHasDeleted() {
+    void theRerunOfAnOverwriteIsRefusedOnceItHasDeletedTheFirstsFiles() {
         land(run(overwrite(first)));
         Prepared rerun = run(overwrite(again));
         catalog.io.deleteFile(first.location());
 
-        land(rerun);
-
-        Lake.assertHolds(table, again);
+        assertRefused(rerun);
     }
 
     @Test
-    void theRerunOfADeleteAndAnAppendTakesThePlaceOfTheFirst() {
+    void theRerunOfADeleteAndAnAppendIsRefused() {
         Consumer<Table> clear = step(draft -> draft.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()));
         land(run(clear.andThen(append(first))));
 
-        land(run(clear.andThen(append(again))));
-
-        Lake.assertHolds(table, again);
+        assertRefused(run(clear.andThen(append(again))));
     }
 
     @Test
@@ -160,7 +155,6 @@ class ExpiringRerunsTest extends OnOneTable {
 
     /** Each run copies a file's rows into a new file and adds its own, as a copy-on-write MERGE does. */
     @Test
-    @ExpectedToFail("It looks like the rerun of a blind overwrite, so it lands and the run is applied twice")
     void aRerunThatMayHaveCopiedTheFirstsRowsIsRefused() {
         // With a second ref the library deletes every file that only the expired snapshots had.
         table.manageSnapshots()

@@ -1,6 +1,5 @@
 package io.waybill.tables.commit;
 
-import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
@@ -51,11 +50,9 @@ public interface Change {
 
     /**
      * Whether it must land though it is a rerun, because its sender has deleted files that the branch needs. Applied to the
-     * same version, it then leaves the run's rows there once.
-     *
-     * @param first where the run landed
+     * same version, it then changes no rows.
      */
-    default boolean supersedes(Lineage table, Receipt first) {
+    default boolean supersedes(Lineage table) {
         return false;
     }
 

@@ -1,7 +1,6 @@
 package io.waybill.tables.commit;
 
 import io.waybill.protocol.Problem;
-import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
@@ -91,8 +90,8 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     }
 
     @Override
-    public boolean supersedes(Lineage table, Receipt first) {
-        return change.supersedes(table, first);
+    public boolean supersedes(Lineage table) {
+        return change.supersedes(table);
     }
 
     @Override

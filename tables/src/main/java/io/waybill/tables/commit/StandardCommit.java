@@ -2,7 +2,6 @@ package io.waybill.tables.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
 import io.waybill.tables.commit.compat.Sender;
@@ -157,9 +156,9 @@ public final class StandardCommit implements Change {
     }
 
     @Override
-    public boolean supersedes(Lineage table, Receipt first) {
+    public boolean supersedes(Lineage table) {
         SentSnapshot last = sent.lastEntry().getValue();
-        return expiry.letsRerunLand(table, first.snapshotId(), () -> last.asOrphan(table, parentInRequest(last)));
+        return expiry.letsRerunLand(table, () -> last.asOrphan(table, parentInRequest(last)));
     }
 
     @Override

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,25 +76,21 @@ public final class EagerExpiry {
     }
 
     /**
-     * Whether a rerun lands, since it has deleted the files of its branch. If its changes can be undone, it lands without
-     * them. Otherwise it must take the place of the first run, whose files it has deleted.
+     * Whether a rerun lands without its changes, since it has deleted the files of its branch and those changes can be undone.
+     * It never lands with them: it may have read the first run's rows, and would apply the run to them a second time.
      *
      * @param last gives the request's last snapshot, unless that cannot land
      */
-    public boolean letsRerunLand(Lineage table, long firstRunId, Supplier<List<OrphanedSnapshot>> last) {
+    public boolean letsRerunLand(Lineage table, Supplier<List<OrphanedSnapshot>> last) {
         if (!hasTakenABase(table) || last.get().isEmpty()) {
             return false;
         }
-        OrphanedSnapshot left = last.get().getFirst();
-        if (sent.values().stream().allMatch(step -> Delta.announcedRemovals(step) == 0)
-                || (sent.size() == 1 && left.canRestoreWhatItRemoves())) {
+        boolean canBeUndone = sent.values().stream().allMatch(step -> Delta.announcedRemovals(step) == 0)
+                || (sent.size() == 1 && last.get().getFirst().canRestoreWhatItRemoves());
+        if (canBeUndone) {
             repeatedIn = table;
-            return true;
         }
-        // A compaction would hide the first run's rows in a new file, and only its last snapshot's id is known.
-        return expiringBases.equals(List.of(firstRunId))
-                && sent.values().stream().noneMatch(step -> step.is(DataOperations.REPLACE))
-                && !left.hasFileBy(author -> sent.size() == 1 ? author == firstRunId : !sent.containsKey(author));
+        return canBeUndone;
     }
 
     /** Whether this attempt lands the request without its changes to files. */

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -142,17 +141,6 @@ public final class OrphanedSnapshot {
         Warehouse warehouse = manifests.warehouse();
         return removed.size() == Delta.announcedRemovals(snapshot)
                 && !warehouse.parallel().map(removed, warehouse::exists).contains(false);
-    }
-
-    /** Whether it has a live file that one of these snapshots added. */
-    boolean hasFileBy(Predicate<Long> isAuthor) {
-        Predicate<FileEntry> isTheirs = file -> file.isLive() && isAuthor.test(file.snapshotId());
-        List<Manifest> read = Lists.transform(delta.created(), Contents::manifest);
-        return Delta.without(delta.list(), read).stream()
-                        .anyMatch(it -> !manifests
-                                .select(it, file -> isTheirs.test(file) ? true : null)
-                                .isEmpty())
-                || delta.created().stream().flatMap(it -> it.entries().stream()).anyMatch(isTheirs);
     }
 
     /** Checks and notes its files, once the draft has it. */

@@ -160,7 +160,7 @@ public final class Repeats {
                 && earlier.stream().allMatch(it -> it.whole && !adds(it.receipt.snapshotId()))
                 // A rerun that starts from before its first run would discard that run's rows, and bring none.
                 && additions.stream().allMatch(it -> receiptOf(table, it, bases.get(it.snapshotId())) != null)
-                && change.supersedes(table, earlier.getFirst().receipt);
+                && change.supersedes(table);
         return supersedes ? List.of() : earlier;
     }
 
