@@ -48,15 +48,14 @@ So it lands with its changes undone, which gives the first run's rows a new list
 
 I first let every rerun that replaces the first run's files land as sent, believing that its expiry had deleted them. A run on real nodes showed the file still there: with one ref,
 the library deletes only what *expired* snapshots removed. That mattered, since a rerun of a copy-on-write update looks like such a replacement, and would have been applied twice.
-Now it lands as sent only where those files are gone or have no entry, so that nothing else is readable. Anything that would double rows gets 422.
+Next it landed as sent only where those files were gone or had no entry, so that nothing else was readable.
+A tester then showed that a rerun which has deleted those files can be such an update too, so no rerun lands with its changes any more
+([breaking the rules by cause](bugs/breaking-the-rules-by-cause.md)).
 
 ## What stays refused, and why
 
 - **A confined writer that keeps an outside file.** The census could vouch for the file, but it holds 64 bits of a hash that is not cryptographic, and the writer chooses its own files' names. Access outranks this rare case.
 - **A delete file that is itself gone.** A plain catalog lands that with the deleted rows back. An unreadable table is the honest answer.
-
-A tester then showed that a rerun which has deleted those files can be such an update too, so no rerun lands with its changes any more
-([breaking the rules by cause](bugs/breaking-the-rules-by-cause.md)).
 
 ## What is given up
 
