@@ -32,7 +32,7 @@ a disk went back. A start also reads only the closing of its highest note, and t
 
 **Replies carry a random token, not the note's number.** Each warehouse location numbers its notes from 1, so a node that restarts with another first location could repeat a number.
 
-**Notes are found without listing.** A listing can miss a file, and on a versioned bucket it crawls over every deleted one. One overwritten key will not do either, since a late write
+**Notes are found without listing,** as [marks now are too](marks-in-a-versioned-bucket.md). A listing can miss a file, and on a versioned bucket it crawls over every deleted one. One overwritten key will not do either, since a late write
 would turn "open" back into "closed". Notes are numbered without gaps, so a binary search by reads finds the highest. Keeping all would leave up to 17,000 files a day. But the search only ever
 reads the powers of two and the prefixes of the highest number, so each opening deletes on average one note that has left that path, and 2 log n remain.
 

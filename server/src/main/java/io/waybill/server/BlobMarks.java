@@ -56,11 +56,6 @@ record BlobMarks(FileIO storage, List<String> warehouses) implements MarkStore {
     }
 
     @Override
-    public boolean canList() {
-        return storage instanceof SupportsPrefixOperations;
-    }
-
-    @Override
     public void delete(String name) {
         storage.deleteFile(location(name));
     }

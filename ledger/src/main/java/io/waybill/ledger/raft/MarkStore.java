@@ -28,13 +28,8 @@ public interface MarkStore {
     /** Replaces what is under a name, which is a relative path. A reader sees the old bytes or the new. */
     void write(String name, byte[] mark);
 
-    /** The names in a folder, which ends with a slash. */
+    /** The names in a folder, which ends with a slash. A place that cannot list shows none. */
     List<String> list(String folder);
-
-    /** If not, every folder looks empty. */
-    default boolean canList() {
-        return true;
-    }
 
     /** Does nothing if the name is not there. */
     void delete(String name);

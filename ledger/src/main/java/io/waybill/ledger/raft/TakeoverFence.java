@@ -11,8 +11,10 @@ import com.google.common.primitives.Longs;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
+import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -116,7 +118,7 @@ final class TakeoverFence {
                 moved.isEmpty(),
                 "Another cluster runs on this warehouse, and a takeover would halt its nodes for good: %s. If this one"
                         + " is a drill, do not take over. Otherwise stop them, or pass --halt-running",
-                moved.keySet());
+                moved.keySet().stream().map(Marks::ownerOf).distinct().toList());
     }
 
     /** @param replacing whether the clusters that have left marks in the warehouse are to halt */
@@ -175,9 +177,10 @@ final class TakeoverFence {
         Multimap<String, ByteBuffer> marks = LinkedHashMultimap.create();
         try {
             for (MarkStore location : storage.locations()) {
-                othersMarksIn(location)
-                        .forEach(name ->
-                                marks.put(name, ByteBuffer.wrap(requireNonNullElse(location.read(name), new byte[0]))));
+                Marks.atOnce(
+                                othersMarksIn(location),
+                                name -> Map.entry(name, requireNonNullElse(location.read(name), new byte[0])))
+                        .forEach(mark -> marks.put(mark.getKey(), ByteBuffer.wrap(mark.getValue())));
             }
         } catch (RuntimeException e) {
             throw new UnavailableException("Cannot tell whether another cluster runs on the warehouse: " + e);

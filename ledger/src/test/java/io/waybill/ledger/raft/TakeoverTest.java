@@ -16,7 +16,6 @@ import io.waybill.ledger.raft.guard.DataDirectory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -200,9 +199,10 @@ class TakeoverTest {
             String mark =
                     DataDirectory.name(Long.parseUnsignedLong(live.node("n1").cluster(), 16)) + "/n1";
             // However slow the machine is, the live node writes its mark between any two readings.
-            live.marks.beforeRead = name -> {
-                byte[] last = live.marks.stored.get(name);
-                await().until(() -> !name.equals(mark) || !Arrays.equals(live.marks.stored.get(name), last));
+            live.marks.beforeList = _ -> {
+                long index = live.node("n1").status().commitIndex();
+                await().until(() -> live.node("n1").status().commitIndex() > index);
+                live.awaitMarkOf("n1");
             };
 
             assertThatIllegalArgumentException()

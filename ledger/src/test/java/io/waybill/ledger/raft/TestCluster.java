@@ -61,6 +61,7 @@ public final class TestCluster implements AutoCloseable {
         /** The writes that are confirmed and never land. */
         volatile Predicate<String> swallows = _ -> false;
 
+        volatile Consumer<String> beforeList = _ -> {};
         volatile Duration clockOffset = Duration.ZERO;
         private final InstantSource time;
 
@@ -121,6 +122,7 @@ public final class TestCluster implements AutoCloseable {
         @Override
         public List<String> list(String folder) {
             requireUp();
+            beforeList.accept(folder);
             return stored.keySet().stream()
                     .filter(name -> name.startsWith(folder))
                     .toList();
@@ -234,7 +236,8 @@ public final class TestCluster implements AutoCloseable {
     void awaitMarkOf(String id) {
         long index = node(id).status().commitIndex();
         await().until(() -> marks.stored.entrySet().stream()
-                .anyMatch(mark -> mark.getKey().endsWith("/" + id) && MemoryMarks.index(mark.getValue()) >= index));
+                .anyMatch(mark -> mark.getKey().matches("\\p{XDigit}{16}/" + id + "(~.*)?")
+                        && MemoryMarks.index(mark.getValue()) >= index));
     }
 
     /** Keeps the cluster busy until its next command can commit without marks. */

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -107,18 +107,19 @@ class UnansweredMarkTest {
 
     @Test
     void marksThatALaterOneCoversAreDeleted() {
-        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
-            cluster.crash("n3");
-            cluster.write("n1", "first");
-            List<String> early = cluster.marks.list("pledges/").stream()
-                    .filter(name -> name.contains("/n1/"))
-                    .toList();
-            cluster.write("n1", "second");
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            Set<String> written = ConcurrentHashMap.newKeySet();
+            cluster.marks.beforeWrite = written::add;
+            await().pollInterval(Duration.ofMillis(1)).until(() -> {
+                cluster.touch("n1");
+                return written.stream()
+                                .filter(name -> name.startsWith("pledges/"))
+                                .count()
+                        > 300;
+            });
 
-            assertThat(early).isNotEmpty();
-            await().untilAsserted(() -> assertThat(cluster.marks.list("pledges/"))
-                    .doesNotContainAnyElementsOf(early)
-                    .anyMatch(name -> name.contains("/n1/")));
+            await().untilAsserted(
+                            () -> assertThat(cluster.marks.list("pledges/")).hasSizeBetween(1, 100));
         }
     }
 

@@ -18,17 +18,21 @@ import org.slf4j.LoggerFactory;
 public final class StorageProbe implements MeterBinder, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageProbe.class);
 
+    /** It goes round so many names, since some stores refuse a name's 10,001st version. */
+    private static final int NAMES = 32;
+
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("storage-probe").daemon().factory());
     private final MarkStore storage;
-    private final String name;
+    private final String self;
+    private long probes;
     private volatile long succeededAt = System.nanoTime();
     private volatile long tookNanos;
     private boolean failing;
 
     public StorageProbe(MarkStore storage, String self) {
         this.storage = storage;
-        this.name = "probes/" + self;
+        this.self = self;
     }
 
     public void start() {
@@ -58,6 +62,7 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
 
     private void probe() {
         long start = System.nanoTime();
+        String name = "probes/" + self + "~" + probes++ % NAMES;
         try {
             byte[] written = new byte[1];
             storage.write(name, written);

@@ -1,104 +1,117 @@
 package io.waybill.ledger.raft.guard;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.alipay.sofa.jraft.entity.LogId;
-import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.RateLimiter;
-import io.waybill.ledger.raft.MachineClock;
+import com.google.common.collect.Comparators;
 import io.waybill.ledger.raft.MarkStore;
-import io.waybill.ledger.raft.engine.Engine;
-import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.IntStream;
 
 /**
- * The marks that commits wait for. Each is a file of its own, named after its entry, so a write that lands late replaces
- * nothing, and one that is not answered can be sent again at once.
+ * The marks that commits wait for, as one node has them in one location. They overlap, so there are several lanes, each a
+ * {@link Series} with one write under way at most. These keep a late write from lowering a mark:
+ *
+ * <ul>
+ *   <li>Each file holds the highest entry of any mark that its writer has read or been asked for.
+ *   <li>A mark counts only under a number that was never sent with other content. After a start or a failure the next
+ *       number may have been, so that one is filled first and the mark takes the one after.
+ * </ul>
  */
 final class CommitMarks {
-    private static final Logger LOG = LoggerFactory.getLogger(CommitMarks.class);
-    private static final Pattern NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})");
-    private static final int DELETERS = 8;
+    static final int LANES = 8;
 
-    private final MarkStore storage;
-    private final MachineClock clock;
-    private final Supplier<String> owner;
+    /** Release 6335daf named each mark after its term and index. */
+    private static final Pattern RELEASED_NAME = Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})");
+
+    private static final class Lane {
+        final Series series;
+        long last;
+        LogId mark = new LogId();
+        boolean nextMayHaveBeenSent = true;
+
+        Lane(Series series) {
+            this.series = series;
+            this.last = Series.highest(this::read);
+        }
+
+        private boolean read(long number) {
+            byte[] bytes = series.location().read(series.name(number));
+            if (bytes != null) {
+                mark = Comparators.max(mark, Marks.unpackEntry(bytes));
+            }
+            return bytes != null;
+        }
+    }
+
     private final Resender resender = new Resender();
-    private final AtomicBoolean untidy = new AtomicBoolean();
-    private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
-    private CompletableFuture<?> tidying = CompletableFuture.completedFuture(null);
-    private volatile long tidyAt;
+    private final BlockingDeque<Lane> free;
+    private final AtomicReference<LogId> highest;
 
-    /** @param owner gives the cluster and the node, as a path */
-    CommitMarks(MarkStore storage, MachineClock clock, Supplier<String> owner) {
-        this.storage = storage;
-        this.clock = clock;
-        this.owner = owner;
-        this.tidyAt = clock.nanoTime();
+    private CommitMarks(List<Lane> lanes, LogId highest) {
+        this.free = new LinkedBlockingDeque<>(lanes);
+        this.highest = new AtomicReference<>(highest);
     }
 
-    /** The entries that a location has marks of, for a cluster or one of its nodes. */
-    static List<LogId> in(MarkStore location, String owner) {
-        return location.list(folder(owner)).stream()
-                .map(NAME::matcher)
-                .filter(Matcher::matches)
-                .map(name -> new LogId(Long.parseLong(name.group(2)), Long.parseLong(name.group(1))))
-                .toList();
+    /**
+     * Waits for storage. It lists what 6335daf left only until a lane has a file, which then covers that.
+     *
+     * @param owner the cluster and the node, as a path
+     */
+    static CommitMarks read(MarkStore location, String owner) {
+        String folder = "pledges/" + owner + "/";
+        List<Lane> lanes = Marks.atOnce(
+                IntStream.range(0, LANES).boxed(), lane -> new Lane(new Series(location, folder + lane + "/")));
+        List<LogId> marks = lanes.stream().anyMatch(lane -> lane.last > 0)
+                ? lanes.stream().map(lane -> lane.mark).toList()
+                : location.list(folder).stream()
+                        .map(RELEASED_NAME::matcher)
+                        .filter(Matcher::matches)
+                        .map(name -> new LogId(Long.parseLong(name.group(2)), Long.parseLong(name.group(1))))
+                        .toList();
+        return new CommitMarks(lanes, marks.stream().reduce(new LogId(), Comparators::max));
     }
 
-    /** Returns whether storage has it. */
-    boolean write(LogId entry, byte[] content) {
-        boolean stored = resender.write(storage, name(entry), content);
-        untidy.set(true);
-        return stored;
+    LogId highest() {
+        return requireNonNull(highest.get());
     }
 
-    /** Starts to delete all but the highest, if that is due. One thread calls this. */
-    void tidySoon() {
-        if (tidying.isDone() && clock.nanoTime() - tidyAt >= 0 && untidy.getAndSet(false)) {
-            tidying = CompletableFuture.runAsync(this::tidy, Engine.THREADS);
-        }
-    }
-
-    private void tidy() {
+    /** Returns whether storage has a mark that reaches the entry. */
+    boolean write(LogId entry) {
+        highest.accumulateAndGet(entry, Comparators::max);
+        Lane lane;
         try {
-            List<String> covered = in(storage, owner.get()).stream()
-                    .sorted(Comparator.reverseOrder())
-                    .skip(1)
-                    .map(this::name)
-                    .toList();
-            Lists.partition(covered, covered.size() / DELETERS + 1).stream()
-                    .map(some -> CompletableFuture.runAsync(() -> some.forEach(storage::delete), Engine.THREADS))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-            tidyAt = clock.nanoTime() + SECONDS.toNanos(1);
-        } catch (RuntimeException e) {
-            complain(e);
-            untidy.set(true);
-            tidyAt = clock.nanoTime() + MINUTES.toNanos(1);
+            lane = free.poll(5, SECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+        if (lane == null) {
+            return false;
+        }
+        boolean stored = false;
+        try {
+            stored = (!lane.nextMayHaveBeenSent || append(lane)) && append(lane);
+            return stored;
+        } finally {
+            lane.nextMayHaveBeenSent = !stored;
+            // The lanes that need no filling are taken first.
+            var _ = stored ? free.offerFirst(lane) : free.offerLast(lane);
         }
     }
 
-    private String name(LogId entry) {
-        return folder(owner.get()) + entry.getTerm() + "-" + entry.getIndex();
-    }
-
-    /** Released nodes look under this name. */
-    private static String folder(String owner) {
-        return "pledges/" + owner + "/";
-    }
-
-    private void complain(RuntimeException failure) {
-        if (complaints.tryAcquire()) {
-            LOG.warn("Cannot delete a mark under {} in storage: {}", folder(owner.get()), failure.toString());
+    private boolean append(Lane lane) {
+        boolean stored =
+                resender.write(lane.series.location(), lane.series.name(lane.last + 1), Marks.packEntry(highest()));
+        if (stored) {
+            lane.series.tidyBelow(++lane.last);
         }
+        return stored;
     }
 }

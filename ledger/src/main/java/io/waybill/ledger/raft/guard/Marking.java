@@ -32,7 +32,7 @@ public final class Marking {
     private static final long STALL_NANOS = MILLISECONDS.toNanos(2000);
 
     /** Marks overlap, so that an entry waits for one write and not also for the rest of another. This bounds their rate. */
-    private static final int MAX_OVERLAP = 8;
+    private static final int MAX_OVERLAP = CommitMarks.LANES;
 
     private static final long SPACING_NANOS = CommitGate.GRACE.toNanos();
 
@@ -154,7 +154,7 @@ public final class Marking {
         if (!guard.mayFollow() || engine.term() != entry.getTerm() || !engine.holds(entry)) {
             throw new UnavailableException("This node does not hold that entry, or has passed its term");
         }
-        marks.leave(entry, engine.roster().all());
+        marks.leave(entry);
         fence.run();
         return new byte[0];
     }

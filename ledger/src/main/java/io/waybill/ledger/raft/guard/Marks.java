@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.collect.Comparators;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Unpacker;
@@ -20,18 +19,19 @@ import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.LogIds;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,7 +66,14 @@ public final class Marks {
 
     private static final Logger LOG = LoggerFactory.getLogger(Marks.class);
     private static final int FORMAT = 1;
-    private static final Duration WRITE_WAIT = Duration.ofSeconds(5);
+
+    /**
+     * The background mark goes round so many names, and the highest counts. Stores limit both how often one name may be
+     * written, and how many versions it may have: this gives each one write in 13 s at most, and 6,750 a day.
+     */
+    private static final int NAMES = 64;
+
+    private static final int READERS = 32;
     private static final Duration LATELY = Duration.ofSeconds(10);
     private static final Duration FRESH = Duration.ofSeconds(3);
     private static final Duration FURTHER_LOCATIONS_WAIT = Duration.ofSeconds(3);
@@ -80,13 +87,16 @@ public final class Marks {
     private long idleCalls;
     private volatile long storedAt;
     private volatile long publishedAt;
-    private final Lock writing = new ReentrantLock();
+    private int turn;
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
-    private final Slot<LogId> progress = new Slot<>(this::progressName, LogIds::write);
+    private final Slot<LogId> progress = new Slot<>(() -> backgroundName(progressName(), turn++), LogIds::write);
     private final Reading<Stored> ownStored = new Reading<>(this::storedIn, Stored::and, Stored.NOTHING);
     private final Notes notes = new Notes(this::progressName);
-    private final CommitMarks commitMarks;
+
+    /** By their owner, since a reading for a cluster that this node has left may end late. */
+    private final Map<String, CommitMarks> commitMarks = new ConcurrentHashMap<>();
+
     private final Slot<List<Member>> members = new Slot<>(this::membersName, Member::writeAll);
     private final Reading<List<Member>> storedMembers = new Reading<>(
             location -> unpack(location.read(membersName()), Member::readAll, List.of()),
@@ -99,7 +109,6 @@ public final class Marks {
         this.directory = directory;
         this.storedAt = config.clock().nanoTime() - LATELY.toNanos();
         this.publishedAt = storedAt;
-        this.commitMarks = new CommitMarks(config.marks(), config.clock(), this::progressName);
     }
 
     LogId own() {
@@ -165,8 +174,9 @@ public final class Marks {
     public List<LogId> allStored() {
         return config.marks().locations().stream()
                 .flatMap(location -> location.list(DataDirectory.name(directory.cluster()) + "/").stream())
+                .map(Marks::ownerOf)
                 .distinct()
-                .map(name -> new Reading<>(location -> markIn(location, name), Comparators::max, new LogId()).fetch())
+                .map(owner -> new Reading<>(location -> markIn(location, owner), Comparators::max, new LogId()).fetch())
                 .toList();
     }
 
@@ -191,9 +201,8 @@ public final class Marks {
         return config.clock().nanoTime() - publishedAt < FRESH.toNanos();
     }
 
-    /** Writes at every call while commands are applied, and otherwise at every fifth. */
+    /** Writes at every call while commands are applied, and otherwise at every fifth. One thread calls this. */
     public void publish(List<Member> present) {
-        commitMarks.tidySoon();
         if ((urgent.getAndSet(false) || ++idleCalls % 5 == 0 || !areStored()) && own().getIndex() > 0) {
             long began = config.clock().nanoTime();
             if (save(present)) {
@@ -204,44 +213,67 @@ public final class Marks {
     }
 
     /** Returns once storage has a mark that reaches an entry, which this node holds and no later leader will lack. */
-    void leave(LogId entry, List<Member> present) {
+    void leave(LogId entry) {
         own.accumulateAndGet(entry, Comparators::max);
-        // Those are found by listing them.
-        if (!(config.marks().canList() ? commitMarks.write(entry, packEntry(entry)) : save(present))) {
+        CommitMarks lanes = commitMarks.get(progressName());
+        if (lanes == null || !lanes.write(entry)) {
             throw new UnavailableException("Cannot write the mark to storage");
         }
         storedAt = config.clock().nanoTime();
     }
 
-    /** One at a time, so that a lower mark does not overtake a higher. */
-    private boolean save(List<Member> present) {
-        if (!Uninterruptibles.tryLockUninterruptibly(writing, WRITE_WAIT)) {
-            return false;
-        }
-        try {
-            if (!config.founders().containsAll(present)) {
-                // A write that landed late may have brought earlier members back. A removed node makes no progress.
-                if (!own().equals(progress.written) && rewrites.tryAcquire()) {
-                    members.written = null;
-                }
-                var _ = members.write(present);
-            }
-            return progress.write(own());
-        } finally {
-            writing.unlock();
-        }
+    /** Asks storage many things side by side, and returns the answers in order. */
+    public static <T, R> List<R> atOnce(Stream<T> questions, Function<T, R> ask) {
+        return questions.gather(Gatherers.mapConcurrent(READERS, ask)).toList();
     }
 
+    private boolean save(List<Member> present) {
+        if (!config.founders().containsAll(present)) {
+            // A write that landed late may have brought earlier members back. A removed node makes no progress.
+            if (!own().equals(progress.written) && rewrites.tryAcquire()) {
+                members.written = null;
+            }
+            var _ = members.write(present);
+        }
+        return progress.write(own());
+    }
+
+    /** The first location's lanes can be written from then on, whether or not the other locations answer. */
     private Stored storedIn(MarkStore location) {
+        String owner = progressName();
         CompletableFuture<Notes.Last> note =
                 CompletableFuture.supplyAsync(() -> notes.lastIn(location), Engine.THREADS);
-        LogId mark = markIn(location, progressName());
+        CompletableFuture<LogId> background =
+                CompletableFuture.supplyAsync(() -> backgroundMarkIn(location, owner), Engine.THREADS);
+        CommitMarks lanes = CommitMarks.read(location, owner);
+        LogId mark = Comparators.max(lanes.highest(), background.join());
+        if (location.equals(config.marks().locations().getFirst())) {
+            commitMarks.putIfAbsent(owner, lanes);
+        }
         return new Stored(mark, note.join().number() == 0 ? List.of() : List.of(note.join()));
     }
 
     private static LogId markIn(MarkStore location, String owner) {
-        LogId published = unpack(location.read(owner), LogIds::read, new LogId());
-        return CommitMarks.in(location, owner).stream().reduce(published, Comparators::max);
+        return Comparators.max(
+                backgroundMarkIn(location, owner),
+                CommitMarks.read(location, owner).highest());
+    }
+
+    private static LogId backgroundMarkIn(MarkStore location, String owner) {
+        return Collections.max(atOnce(
+                IntStream.range(0, NAMES).boxed(),
+                turn -> unpack(location.read(backgroundName(owner, turn)), LogIds::read, new LogId())));
+    }
+
+    /** The cluster and the node, given any name of a background mark. */
+    public static String ownerOf(String name) {
+        return name.replaceFirst("~.*", "");
+    }
+
+    /** The first name is the only one that 6335daf used. */
+    private static String backgroundName(String owner, int turn) {
+        int place = Math.floorMod(turn, NAMES);
+        return place == 0 ? owner : owner + "~" + place;
     }
 
     static byte[] packEntry(LogId entry) {

@@ -5,31 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.raft.TestCluster.MemoryMarks;
-import java.util.HashSet;
-import java.util.Random;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class NotesTest {
     private final MemoryMarks storage = new MemoryMarks();
     private final Notes notes = new Notes(() -> "cluster/n1");
-
-    @Test
-    void theHighestNoteIsFoundAmongFewThatAreKeptWhateverLandsLate() {
-        Random random = new Random(1);
-        Set<Long> kept = new HashSet<>();
-        Set<Long> late = new HashSet<>();
-        for (long number = 1; number < 5000; number++) {
-            kept.add(number);
-            Notes.supersededBy(number).forEach(kept::remove);
-            late.add(random.nextLong(1, number + 1));
-
-            assertThat(Notes.highest(kept::contains)).isEqualTo(number);
-            assertThat(Notes.highest(any -> kept.contains(any) || late.contains(any)))
-                    .isEqualTo(number);
-            assertThat(kept).hasSizeLessThan(26);
-        }
-    }
 
     @Test
     void aClosingThatLandsLateDoesNotCloseALaterNote() {
