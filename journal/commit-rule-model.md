@@ -72,4 +72,5 @@ passed 22 million states, and bounds over all nodes brought that under 4 million
 - **Progress.** It checks safety only. After a power cut, two voters of three wait for the third, which 6335daf does not. That is the price, and needs an operator's way out.
 - **The takeover fence,** and voters of 6335daf, which never open and so keep the leader on marks.
 - **A disk that forgets a vote and nothing else.** The model assumes Raft's elections. By reading, a voter that voted in a later term, goes back to just before that and is
-  trusted could help the former leader to commit with marks, under 6335daf's rule too. Both leaders would have to be paused through its restart. Nobody has run that.
+  trusted could help the former leader to commit with marks, under 6335daf's rule too. Both leaders would have to be paused through its restart. `ForgottenVoteTest` has since shown it, with a long election timeout in place of the pauses:
+  the former leader acknowledged a command, and when the later one was heard again, both holders halted as forked. It is open. A mark of each vote would close it, and would put storage into every election.
