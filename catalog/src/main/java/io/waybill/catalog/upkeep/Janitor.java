@@ -2,6 +2,7 @@ package io.waybill.catalog.upkeep;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
@@ -10,7 +11,6 @@ import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
-import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
@@ -50,6 +50,7 @@ public final class Janitor {
     private static final int SEARCHES_AT_ONCE = 16;
     private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
     private static final int ROWS_PER_COMMAND = 64;
+    private static final int TABLES_PER_COMMAND = 256;
     /** The owner of this name, which is no table's, removes old deletion locks. */
     private static final TableIdentifier LOCKS = TableIdentifier.of("marks");
 
@@ -102,19 +103,24 @@ public final class Janitor {
     }
 
     private void tendTables(Predicate<TableIdentifier> owns) {
-        List<Runnable> jobs = new ArrayList<>();
         Map<Long, Changed> tables = new TreeMap<>();
         Changed.forEach(ledger.rows(), table -> tables.put(table.tableId(), table));
         expirer.forEachInheritor(table -> tables.put(table.tableId(), table));
-        tables.values().stream().filter(table -> owns.test(table.name())).forEach(table -> jobs.add(() -> tend(table)));
+        tables.values().removeIf(table -> !owns.test(table.name()));
+        for (List<Changed> some : Iterables.partition(tables.values(), TABLES_PER_COMMAND)) {
+            Queue<Command> finished = new ConcurrentLinkedQueue<>();
+            run(some, table -> tend(table, finished::add));
+            attempt(() -> IndependentCommands.propose(ledger, List.copyOf(finished)));
+        }
         long longAgo =
                 ledger.now() - Dropped.RETENTION.toMillis() - Standstills.millisWithin(ledger, Dropped.RETENTION);
         List<Edit> forgotten = FormerName.all(ledger.rows()).stream()
                 .filter(former -> former.atMillis() < longAgo && owns.test(former.name()))
                 .<Edit>map(former -> new Edit.Delete(former.key()))
                 .toList();
-        Lists.partition(forgotten, ROWS_PER_COMMAND).forEach(edits -> jobs.add(() -> propose(List.of(), edits)));
-        run(jobs, Runnable::run);
+        run(
+                Lists.partition(forgotten, ROWS_PER_COMMAND),
+                edits -> Parallel.await(ledger.propose(new Command(null, List.of(), edits))));
     }
 
     private void eraseDropped(Predicate<TableIdentifier> owns) {
@@ -185,7 +191,8 @@ public final class Janitor {
         }
     }
 
-    private void tend(Changed changed) {
+    /** @param finished gets the command that takes the table off the list of changed ones, if it needs no other look */
+    private void tend(Changed changed, Consumer<Command> finished) {
         long tableId = changed.tableId();
         Transaction basis = new Transaction(ledger.rows());
         boolean expiring = expirer.expire(changed, basis);
@@ -197,7 +204,8 @@ public final class Janitor {
         if (table != null && table.head().file() != null && !expiring && Changed.of(ledger.rows(), tableId) != null) {
             basis.require(table.head().isCurrent(tableId));
             basis.require(changed.isStored()); // A rename makes no version, but asks for another look.
-            propose(basis.conditions(), List.of(new Edit.Delete(Changed.key(tableId))));
+            basis.delete(Changed.key(tableId));
+            finished.accept(basis.command(null));
         }
         try {
             pipeline.censuses().renew(tableId);
@@ -205,9 +213,5 @@ public final class Janitor {
             // The cause can be this table's alone, and a commit takes the census if it lapses.
             LOG.warn("A census was not renewed: {}", MetadataJson.quote(String.valueOf(e.getMessage())));
         }
-    }
-
-    private void propose(List<Condition> conditions, List<Edit> edits) {
-        Parallel.await(ledger.propose(new Command(null, conditions, edits)));
     }
 }

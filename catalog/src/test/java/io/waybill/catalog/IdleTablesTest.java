@@ -1,0 +1,95 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Ledger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The janitor finishes with tables that need nothing in few commands, since each costs every node a sync. */
+class IdleTablesTest {
+    private final TestCatalog catalog = new TestCatalog();
+    private final List<Command> commands = new CopyOnWriteArrayList<>();
+
+    @Test
+    void sixHundredNewTablesCostThreeCommandsAndNoFile() {
+        create(600);
+        int writes = catalog.writes.get();
+
+        sweep(() -> {});
+        assertThat(commands.size()).isEqualTo(3);
+        assertThat(changedTables()).isEmpty();
+
+        sweep(() -> {});
+        assertThat(commands.size()).isZero();
+        assertThat(catalog.writes).hasValue(writes);
+    }
+
+    @Test
+    void aCommitThatOvertakesTheJanitorKeepsOnlyItsOwnTableListed() {
+        create(100);
+
+        sweep(() -> catalog.append("t7"));
+
+        assertThat(changedTables()).containsExactly("t7");
+        assertThat(commands.size()).isEqualTo(3);
+    }
+
+    @Test
+    void aNamespaceSettingThatOvertakesTheJanitorKeepsItsTablesListed() {
+        create(10);
+
+        sweep(() -> setOnNamespace("waybill.expire.enabled", "true"));
+
+        assertThat(changedTables()).hasSize(10);
+        assertThat(commands.size()).isEqualTo(1);
+    }
+
+    @Test
+    void aNamespacesLargePropertiesMakeNoCommandOutgrowTheLog() {
+        setOnNamespace("comment", "x".repeat(1_000_000));
+        create(Command.MAX_BYTES / 1_000_000 + 1);
+
+        sweep(() -> {});
+
+        assertThat(changedTables()).isEmpty();
+        assertThat(commands.stream().mapToInt(command -> command.conditions().size()))
+                .allMatch(conditions -> conditions < 10);
+    }
+
+    private void create(int tables) {
+        IntStream.range(0, tables).forEach(n -> catalog.create("t" + n, Map.of()));
+    }
+
+    private void setOnNamespace(String property, String value) {
+        String body = "{\"updates\": {\"%s\": \"%s\"}}".formatted(property, value);
+        assertThat(catalog.send(Operation.UPDATE_NAMESPACE, "", body).status()).isEqualTo(200);
+    }
+
+    private void sweep(Runnable beforeFirstCommand) {
+        commands.clear();
+        catalog.newNode(Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
+                    if (method.getName().equals("propose")) {
+                        commands.add((Command) arguments[0]);
+                        if (commands.size() == 1) {
+                            beforeFirstCommand.run();
+                        }
+                    }
+                    return method.invoke(catalog.ledger, arguments);
+                }))
+                .sweep(_ -> true);
+    }
+
+    private List<String> changedTables() {
+        List<String> names = new ArrayList<>();
+        Changed.forEach(catalog.ledger.rows(), table -> names.add(table.name().name()));
+        return names;
+    }
+}
