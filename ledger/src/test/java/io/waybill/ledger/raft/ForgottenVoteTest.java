@@ -13,7 +13,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A long election timeout stands for two leaders that are paused, and so do not step down. */
+/** A long election timeout stands for two leaders that are paused, and so do not step down. See journal/bugs/forgotten-vote.md. */
 class ForgottenVoteTest extends ForgetfulDisks {
     @Test
     @ExpectedToFail(
