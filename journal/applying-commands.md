@@ -19,7 +19,8 @@ The command: 2 conditions, 6 puts (one of 800 bytes), a note and a key, on 30,00
 a command. JNI and decoding, which we had suspected, were small.
 
 - **`WriteBehind`** writes a batch while the next is decided. A get looks through the batch in flight, and anything else
-  waits for it. A verdict no longer waits for the write either.
+  waits for it. A verdict no longer waits for the write either. It has since come to write piles of batches, and no read
+  waits for it ([reads-from-memory.md](reads-from-memory.md)).
 - **`ReadAhead`** fetches what a large batch will read, on many threads. It also overlaps the disk reads of old keys.
 - **Small write buffers** keep the skip list nearer the processor. We later went back on that, as below.
 - **No write-ahead log.** The Raft log is one, and atomic flush keeps the families at one position.
