@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns without a key of which the usual records are gone. */
 class ForgottenGuardsTest extends OnOneTable {
@@ -125,6 +126,26 @@ class ForgottenGuardsTest extends OnOneTable {
         catalog.advance(Duration.ofHours(30));
 
         assertCannotTell(commit(again));
+    }
+
+    @Test
+    @ExpectedToFail("The catalog cannot see which files an encrypted commit adds")
+    void anEncryptedFlinkCommitThatIsSentAgainLandsOnlyOnce() {
+        recreate(3);
+        call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"encryption.key-id": "m"}},
+                 {"action": "add-encryption-key", "encryption-key": {"key-id": "k", "encrypted-key-metadata": "AA=="}}]}""");
+        for (long id = 1; id <= 2; id++) {
+            call(Operation.COMMIT_TABLE, """
+                    {"requirements": [], "updates": [
+                     {"action": "add-snapshot", "snapshot": {"snapshot-id": %d, "sequence-number": %1$d, "key-id": "k",
+                      "timestamp-ms": %d, "first-row-id": %1$d, "added-rows": 1, "manifest-list": "%s",
+                      "parent-snapshot-id": %d, "summary": {"operation": "append", "added-data-files": "1",
+                       "flink.job-id": "j", "flink.max-committed-checkpoint-id": "7"}}},
+                     {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %1$d}]}""".formatted(id, catalog.ledger.now(), Lake.write(table), id == 1 ? -1 : 1));
+        }
+
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(1);
     }
 
     @Test
