@@ -8,7 +8,7 @@
 - **Fix:** once a step has given way, the writes that were under way when it queued count as late. While one of those lies in a table's metadata
   directory, a transaction on that table makes its first attempt outside the queues. Its own writes then keep the mark alive, and if they succeed
   its next attempt queues as usual. A transaction holds places for 2 s while it waits for another, then gives them back and begins with the full queue.
-- **Test:** `HeldTablesTest.laterTransactionsOnAStuckTableHoldNoAppendUp`, `LaneTest.aTransactionThatWaitsForAPlaceInOneQueueGivesUpItsPlaceInAnother`.
+- **Test:** `HeldTablesTest.laterTransactionsOnAStuckTableHoldNoAppendUp`, `LaneTest.aTransactionThatWaitsForASlotInOneQueueGivesUpItsSlotInAnother`.
   In one run of the tester's script, none of 100 appends failed and the slowest took 0.2 s.
 - **Cost:** while a table has a late write, a transaction on it loses its first attempt to any other commit. The transactions of an outage's first
   2 s still delay their healthy tables, by up to 4 s. The rule for places [had to be mended](H6-transaction-between-full-queues.md).

@@ -67,8 +67,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's catalog. Every node gives the right answer to every request; sending a request to the owner of its
- * {@linkplain #routeOf table} only makes that quick.
+ * One node's catalog. The server calls {@link #handle} on each request's own thread, and {@link #sweep} for background
+ * work. Reads go to the ledger's rows or to {@link TableReads}. Every change goes through the {@link Decider}, and a
+ * commit then through the {@link Pipeline}.
+ *
+ * <p>The ledger decides every change, so every node gives the right answer to every request, and sending a request to
+ * the owner of its {@linkplain #routeOf table} only makes that quick.
  */
 public final class Catalog {
     private static final int MAX_JSON_DEPTH = 200;
@@ -256,7 +260,10 @@ public final class Catalog {
         return Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
     }
 
-    /** Every refusal that comes before a table was looked at. If it names files, that must still be done. */
+    /**
+     * Records a refusal that was reached before any table was looked at. If the request names files that its sender
+     * would then delete, the tables are first checked for those files.
+     */
     private Decision refuse(Request request, Body body, Ticket ticket, Refusal refusal) {
         boolean commits = switch (request.operation()) {
             case APPEND, APPEND_TRANSACTION, COMMIT_TABLE, COMMIT_TRANSACTION -> true;
@@ -327,13 +334,19 @@ public final class Catalog {
         };
     }
 
-    /** For a drop, whose day of grace must outlast the end of a lag. */
+    /**
+     * The latest that the true time may be. A drop is dated so, since its day of grace must not shrink when a ledger
+     * whose time lags catches up.
+     */
     private long latestMillis() {
         Parallel.await(ledger.sync());
         return ledger.possibleLagMillis() + ledger.now();
     }
 
-    /** No condition covers the time, and a node that lags has an old one. */
+    /**
+     * The ledger's time once this node has caught up, since a node that lags has an old time and no condition shows
+     * that.
+     */
     private long currentMillis() {
         Parallel.await(ledger.sync());
         return ledger.now();

@@ -52,7 +52,10 @@ final class Replies {
         return refusal(new Outcome.Refused(refusal.problem(), refusal.reason(), refusal.original()), null);
     }
 
-    /** Releases before a9b2637 kept no record of it, but a retry names it again. */
+    /**
+     * The metadata file that a register names. Releases before a9b2637 kept no record of it, but a retry names it
+     * again.
+     */
     private static List<String> registeredFile(Request request, @Nullable JsonNode sent) {
         return request.operation() == Operation.REGISTER_TABLE && sent != null
                 ? List.of(sent.path("metadata-location").asText())

@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 
 /** How a request waits for the work of others: for a bounded time, and if it may, only while its caller does. */
 public record Waits(Platform platform) {
-    /** Longer than the tries at one call to storage. */
+    /** The limit of most waits. It is longer than all the tries at one call to storage. */
     public static final Duration LONGEST = Duration.ofSeconds(60);
 
     private static final ScopedValue<CompletableFuture<?>> ABANDONED = ScopedValue.newInstance();
@@ -33,8 +33,9 @@ public record Waits(Platform platform) {
     }
 
     /**
-     * For work that goes on without this request. A request's own work is not dropped, or one that takes longer than
-     * its caller's timeout would never be done, however often it was sent.
+     * Waits for work that goes on without this request, and fails with a 503 at the limit or when the caller hangs up.
+     * A request's own work must not be awaited so: if it took longer than the caller's timeout it would never be done,
+     * however often it was sent.
      *
      * @param what the work, for the message
      */

@@ -39,7 +39,16 @@ import java.util.function.Function;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** The one way in for every change: it finds the request's key, and runs the request only if that key is undecided. */
+/**
+ * The one way in for every change: it finds or derives the request's key, and runs the request only if that key is
+ * undecided. {@code Catalog} calls it on the request's thread.
+ *
+ * <p>A request whose key is decided gets the recorded outcome. This node works on one sending of a key at a time, and a
+ * <em>twin</em>, which is another sending of that key, waits for it. That only saves work. What keeps a change from
+ * landing twice is that its command claims the key, and the ledger applies no second claim. A refusal is recorded in
+ * the same way, so a late copy of the request cannot land after it. An answer that says to try again, such as a 429 or
+ * a 503, leaves the key free.
+ */
 public final class Decider {
     private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(5);
 
@@ -55,7 +64,10 @@ public final class Decider {
     private final Ledger ledger;
     private final Waits waits;
     private final Semaphore admission;
-    /** Apart, so that resends cannot take the room of new changes. */
+    /**
+     * Bounds the resends that wait for a twin. They are counted apart, so that they cannot take the room of new
+     * changes.
+     */
     private final Semaphore resends;
 
     private final ConcurrentMap<UUID, CompletableFuture<Void>> running = new ConcurrentHashMap<>();
@@ -211,7 +223,10 @@ public final class Decider {
         return caller.key() == null && snapshotMillis != null && isPastLifetime(snapshotMillis);
     }
 
-    /** With the table and the operation, while they are known, by which a client tells its rebuild from another change. */
+    /**
+     * Describes an outcome for a key's lookup. It adds the table's UUID and the snapshot's operation while those are
+     * known, since a client tells its own rebuilt commit from another change by them.
+     */
     private ObjectNode describe(Outcome outcome) {
         ObjectNode json = outcome.describe();
         if (outcome instanceof Outcome.Committed(Receipt receipt, String intent)) {
@@ -234,14 +249,20 @@ public final class Decider {
         return json;
     }
 
-    /** Only the log knows whether it would still accept a key. This command can never apply. */
+    /**
+     * Asks the log whether it would still accept a key, which only the log knows. The command's conditions contradict
+     * each other, so it never applies.
+     */
     private Verdict probe(UUID key) {
         byte[] nowhere = {0};
         List<Condition> never = List.of(new Condition.Absent(nowhere), new Condition.StartsWith(nowhere, new byte[0]));
         return Parallel.await(ledger.propose(new Command(new Ticket(key, 0).claim(Outcome.done()), never, List.of())));
     }
 
-    /** A key that was decided before principals had ids stays where it was recorded then. */
+    /**
+     * The key under which the ledger records a principal's key. One that was decided before principals had ids stays
+     * where it was recorded then.
+     */
     private UUID stored(UUID key, Principal principal) {
         UUID stored = KeySpace.stored(key, principal);
         UUID masked = KeySpace.masked(key, principal);

@@ -13,7 +13,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a request is decided under.
+ * The key under which a request is decided, and what goes with it. {@link Decider} issues one for each sending. Every
+ * try at the request begins its {@link Transaction} here and proposes this key's claim, so at most one try applies, and
+ * only while the rules that allowed the request still hold.
  *
  * @param fingerprint tells its repeats from other uses of the key
  * @param basis the access rules that allowed it
@@ -34,7 +36,7 @@ public record Ticket(
         this(key, fingerprint, List.of());
     }
 
-    /** One that is too long is not kept. */
+    /** This ticket with the sender's intent, unless that is too long to keep in a key record. */
     public Ticket withIntent(@Nullable String sent) {
         return sent == null || sent.length() > MAX_INTENT_LENGTH ? this : new Ticket(key, fingerprint, basis, sent);
     }
@@ -46,7 +48,10 @@ public record Ticket(
         return transaction;
     }
 
-    /** For after a try that was stale, when this node's rows are new enough to say whether another could apply. */
+    /**
+     * Throws if the rules that allowed the request no longer hold, since no further try could apply. Call it after a
+     * stale try, when this node's rows are new enough to tell.
+     */
     public void requireBasis(Rows rows) {
         if (!basis.stream().allMatch(rule -> rule.holds(rows))) {
             throw new AccessChangedException();

@@ -13,7 +13,11 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows and collects edits. Each read becomes a condition, so the edits apply only if what was read is still so. */
+/**
+ * Builds one command for the ledger: it reads rows and collects edits. Each read becomes a condition, so the edits
+ * apply only if what was read is still so. Reads do not see the edits. It serves one try at a change, and is not
+ * thread-safe.
+ */
 public final class Transaction {
     private final Rows rows;
     private final List<Condition> conditions = new ArrayList<>();
@@ -23,7 +27,10 @@ public final class Transaction {
         this.rows = rows;
     }
 
-    /** No value of a row may be the start of another of its values. */
+    /**
+     * Reads a row and requires it to stay as it is. The condition compares only a prefix, so this is sound only for a
+     * row of which no possible value is the start of another.
+     */
     public byte @Nullable [] get(byte[] key) {
         byte[] value = rows.get(key);
         require(value == null ? new Condition.Absent(key) : new Condition.StartsWith(key, value));
@@ -46,7 +53,7 @@ public final class Transaction {
         return !first.isEmpty();
     }
 
-    /** For a read that its caller covers with a condition of its own. */
+    /** The rows without conditions, for a read that its caller covers with a condition of its own. */
     public Rows uncheckedRows() {
         return rows;
     }
@@ -71,7 +78,7 @@ public final class Transaction {
         edits.addAll(more);
     }
 
-    /** For a refusal, which rests on the same reads and changes nothing. */
+    /** Drops the edits and keeps the conditions, since a refusal rests on the same reads but changes nothing. */
     public void discardEdits() {
         edits.clear();
     }

@@ -15,7 +15,14 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 
-/** Asks owners for their tables. Only one node borrows, so no two wait for each other's. */
+/**
+ * The side of a loan that prepares transactions. It asks each table's {@link Lender} to relay the table's requests here
+ * for a while, so that a transaction queues with its tables' other commits and does not race them. The request that
+ * needs a loan asks for it on its own thread.
+ *
+ * <p>Only one node borrows, so no two wait for each other's tables. A loan ends when its time is up, with no message.
+ * It serves only speed: if the two sides disagree, both prepare commits and the loser tries again.
+ */
 public final class Borrower {
     private static final Caller NOBODY = new Caller("", "", null, new UUID(0, 0), null);
 

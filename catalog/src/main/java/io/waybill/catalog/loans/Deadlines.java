@@ -8,7 +8,7 @@ import io.waybill.catalog.names.Names;
 import java.time.Duration;
 import org.apache.iceberg.catalog.TableIdentifier;
 
-/** When each table's loan ends. */
+/** When each table's loan ends, by this node's monotonic clock. An extension never moves an end back. */
 final class Deadlines {
     private static final int MAX_LOANS = 50_000;
 

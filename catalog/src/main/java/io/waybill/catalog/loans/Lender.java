@@ -14,8 +14,12 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's side of a loan: it relays the table's requests to the {@link Borrower}. When a loan begins or ends, new
- * requests wait for those under way on the other node, which would lose every race against a busy queue.
+ * An owner's side of a loan. A table's loads and commits pass through {@link #serve}, each on its own thread, and are
+ * relayed to the {@link Borrower} while the table is lent.
+ *
+ * <p>When a loan begins or ends, new requests wait for those under way on the other node, which would lose every race
+ * against a busy queue. They wait for at most half a second, so both nodes may work on the table at once, which costs
+ * only retries.
  */
 public final class Lender {
     private static final Duration LONGEST_HANDOVER = Duration.ofMillis(500);

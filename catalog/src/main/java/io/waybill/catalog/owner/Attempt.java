@@ -31,14 +31,24 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One try at a commit: its names resolved, its files checked, and its tables' next versions built. */
+/**
+ * One try at a commit. {@link Pipeline} makes a new one for each try, on the request's thread. The constructor resolves
+ * the tables' names, {@link #prepare} reads and checks files outside any lock, and {@link #enqueue} builds the next
+ * versions under the tables' locks. The {@link Step} takes it from there.
+ *
+ * <p>An attempt makes new versions of all of the commit's tables, or is a replay, a refusal or a change of nothing. It
+ * takes the locks in the order of the tables' ids. A refusal that would let the sender delete files which may be live
+ * becomes a 422.
+ */
 final class Attempt {
     private static final long FAR_BEHIND_MILLIS = 5_000;
 
     /** How long a transaction holds some tables while it waits for another. */
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
 
-    /** They are made under the lock of a table that the caller has no right to hold up. */
+    /**
+     * The most files that are looked up for a caller without a grant, who has no right to hold a table's lock for long.
+     */
     private static final int MAX_DENIED_LOOK_UPS = 1000;
 
     private final Commit commit;
@@ -55,6 +65,7 @@ final class Attempt {
     private boolean rebased;
     private @Nullable Lane heldUpBy;
 
+    /** What a change is expected to be: refused, valid only on the version that its writer saw, or open to a rebase. */
     enum Outlook {
         DOOMED,
         STRICT,
@@ -118,16 +129,16 @@ final class Attempt {
     }
 
     /**
-     * Builds the step and queues it in its lanes. Returns the decision that holds if the log applies it, or null if one
-     * of several tables was held for too long, and is free again.
+     * Builds the step and queues it in its lanes. Returns the decision that holds if the log applies it. Returns null,
+     * for a new attempt, if a transaction gave up waiting for one of its tables' locks.
      *
-     * @param aside whether it gives way before anything can be built on it
+     * @param aside whether the step leaves the queues again at once, so that nothing is built on it
      */
     @Nullable
     Decision enqueue(boolean aside) {
         List<Lane> lanes = lanes();
         if (!aside) {
-            step.takePlaces(lanes, LONGEST_HOLD);
+            step.takeSlots(lanes, LONGEST_HOLD);
         }
         Decision intended = holding(lanes, 0, () -> {
             Map<Lane, Lane.Tip> tips = new LinkedHashMap<>();
@@ -146,7 +157,7 @@ final class Attempt {
         return intended;
     }
 
-    /** In the order of their ids, so that two transactions cannot wait for each other. */
+    /** The tables' lanes in the order of their ids, so that two transactions cannot wait for each other's locks. */
     List<Lane> lanes() {
         return targets.stream()
                 .map(Target::lane)
@@ -180,7 +191,10 @@ final class Attempt {
         }
     }
 
-    /** Or the attempt that finds it missing would use up its writer's turn. */
+    /**
+     * Takes the census that the file guard will need now, before the writer's turn. An attempt that found it missing
+     * under the lock would have to start again, and would have used up that turn.
+     */
     private void prepareCensus(Target target, Lane lane) {
         try {
             target.repeats().requireCensus(lane.draft(lane.tip(), 0));
@@ -189,7 +203,10 @@ final class Attempt {
         }
     }
 
-    /** Or the work that a new definition calls for would be done under the lock. */
+    /**
+     * Prepares the change again if the table's definition changed meanwhile, since the work that the new definition
+     * calls for would otherwise be done under the lock.
+     */
     private static void prepareAgainIfRedefined(Target target, Lane lane, Draft prepared) {
         Lane.Tip tip = lane.tip();
         if (!prepared.isNew()
@@ -199,7 +216,10 @@ final class Attempt {
         }
     }
 
-    /** The refusal comes under the lock, to be recorded against the right version. Its files are read before that. */
+    /**
+     * Reads the files of a change that is going to be refused. The refusal itself is made under the lock, to be
+     * recorded against the right version, and needs to know those files there.
+     */
     private static Outlook doomed(Target target) {
         target.repeats().fetch(true);
         return Outlook.DOOMED;
@@ -331,7 +351,7 @@ final class Attempt {
         try {
             targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger, refusal));
             if (targets.stream()
-                    .anyMatch(it -> inFlight.add(it.name(), it.repeats().filesAtRisk(refusal), commit))) {
+                    .anyMatch(it -> inFlight.anotherAdds(it.name(), it.repeats().filesAtRisk(refusal), commit))) {
                 throw Refusal.cannotTell("Another request is adding some of the same files. " + refusal.reason());
             }
             return refusal;

@@ -11,7 +11,10 @@ import java.util.function.Consumer;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
-/** Marks a table as changed since the janitor last finished with it. The name only says which node should look. */
+/**
+ * The row that says that a table has changed since the janitor last finished with it. Every commit that lands writes
+ * it. The name in it only says which node should look.
+ */
 public record Changed(long tableId, TableIdentifier name) {
     public static byte[] key(long tableId) {
         return prefix().number(tableId).pack();
@@ -34,7 +37,7 @@ public record Changed(long tableId, TableIdentifier name) {
         transaction.put(key(tableId), Names.write(name, new Packer()).pack());
     }
 
-    /** That the mark still has this name. */
+    /** The condition that the row still holds this name. */
     public Condition isStored() {
         return new Condition.StartsWith(
                 key(tableId), Names.write(name, new Packer()).pack());

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param aged it has no key and is too old to rule out an earlier copy, so a refusal must not say that it never landed
  */
 public record Commit(Ticket ticket, Caller caller, List<TableChange> changes, Uploads sharedFiles, boolean aged) {
-    /** What it gets whatever its tables hold, unless its files are live. */
+    /**
+     * The refusal that the commit gets whatever its tables hold, or null. If its files may be live, it gets a 422
+     * instead.
+     */
     @Nullable
     Refusal refusal() {
         if (changes.getFirst().change() instanceof Refused refused) {

@@ -15,24 +15,32 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 
-/** The commits that this node is working on, whose files may be about to become live. */
+/**
+ * The commits that this node is working on, whose files may be about to become live. {@link Pipeline} enters each
+ * commit for as long as it lasts, and an {@link Attempt} asks here before it refuses one.
+ *
+ * <p>A client deletes its files at most refusals. So of two requests on this node that add one file to a table, one
+ * must not get such a refusal while the other lands. If the other's files are known, the refusal becomes "cannot tell".
+ * If they have yet to be read, the refusal stands, and the other request gets "cannot tell" should it have that file.
+ */
 final class InFlightCommits {
     private final Ledger ledger;
     private final ConcurrentMap<TableIdentifier, Set<Commit>> byTable = new ConcurrentHashMap<>();
 
-    /** Those that an attempt has refused for a rival's sake. */
+    /** The keys of the commits that an attempt has refused because another commit adds the same files. */
     private final Set<UUID> yielded = ConcurrentHashMap.newKeySet();
 
-    /** By the key of each: the files that others were told they may delete, while its own had yet to be read. */
+    /** By a commit's key, the files that other requests were told they may delete while its own had yet to be read. */
     private final ConcurrentMap<UUID, List<Set<String>>> forfeited = new ConcurrentHashMap<>();
 
+    /** The keys of the commits whose files have yet to be read. */
     private final Set<UUID> unread = ConcurrentHashMap.newKeySet();
 
     InFlightCommits(Ledger ledger) {
         this.ledger = ledger;
     }
 
-    /** Counts a commit among them while the work lasts, unless it is sure to be refused. */
+    /** Counts a commit as in flight while the work lasts. The files of one that is sure to be refused do not count. */
     <T> T during(Commit commit, Supplier<T> work) {
         List<TableChange> changes = commit.refusal() == null ? commit.changes() : List.of();
         forfeited.put(commit.ticket().key(), List.of());
@@ -55,7 +63,7 @@ final class InFlightCommits {
         }
     }
 
-    /** From now on its files are known. */
+    /** Notes that the commit's files have been read, so that others can be compared with them. */
     void noteRead(Commit commit) {
         unread.remove(commit.ticket().key());
     }
@@ -74,9 +82,10 @@ final class InFlightCommits {
      * Whether another undecided commit is known to add one of these files to the table. One whose files are not
      * known yet {@linkplain #isForfeited forfeits} them, since waiting for it would hold up every conflict.
      *
-     * @throws Superseded if all such have given way, and will soon be decided. Otherwise none would be tried again
+     * @throws Superseded if each such commit has already been refused for the sake of another. They will soon be
+     *     decided, so this one tries again, where refusing it too would let none of them land
      */
-    boolean add(TableIdentifier table, Set<String> canonicalFiles, Commit own) {
+    boolean anotherAdds(TableIdentifier table, Set<String> canonicalFiles, Commit own) {
         Stream.Builder<Commit> others = Stream.builder();
         Set<UUID> unknown = new HashSet<>();
         byTable.computeIfPresent(table, (_, commits) -> {

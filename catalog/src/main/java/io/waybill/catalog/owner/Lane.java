@@ -14,23 +14,34 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One table on one node: its newest committed version, and the undecided steps that are queued on top of it. */
+/**
+ * One table on one node: its newest committed version, and the undecided steps that are queued on top of it. A lane has
+ * no thread of its own. Requests build their steps one at a time in {@link #building}, and each step settles or
+ * abandons its own link once it has the log's verdict.
+ *
+ * <p>The queued versions form one unbroken chain, each built on the one before it, and the committed version never goes
+ * back. A lane serves only speed: if it is out of date, the log finds the commands that were built on it stale.
+ */
 final class Lane {
     static final int MAX_UNDECIDED = 256;
 
-    /** Steps are built here. */
+    /** The table's lock, under which steps are built and queued. */
     final OneAtATime building;
 
-    final QueueSlots places;
+    final QueueSlots slots;
     final LoadPredictor readers = new LoadPredictor();
-    final QueueTimeout.Past stays = new QueueTimeout.Past();
+    final QueueTimeout.History timeouts = new QueueTimeout.History();
 
     private final long tableId;
     private final Ledger ledger;
     private final Consumer<Lane> onResize;
     private final List<Link> undecided = new ArrayList<>();
     private @Nullable TableState committed;
+    /**
+     * Rises whenever queued versions are abandoned, which shows that a tip from before may no longer be in the chain.
+     */
     private long generation;
+
     private volatile long weight = 1024;
 
     /** A step's part in this lane. A refusal leaves the table as it was, and has no edits. */
@@ -45,7 +56,7 @@ final class Lane {
 
     Lane(long tableId, Ledger ledger, Waits waits, Consumer<Lane> onResize) {
         this.building = new OneAtATime(waits);
-        this.places = new QueueSlots(MAX_UNDECIDED, waits);
+        this.slots = new QueueSlots(MAX_UNDECIDED, waits);
         this.tableId = tableId;
         this.ledger = ledger;
         this.onResize = onResize;
@@ -113,8 +124,8 @@ final class Lane {
     }
 
     /**
-     * The queue must stay one unbroken chain, or the next step would see a version without the rows that belong to it. So
-     * if steps were abandoned while this one was built, it goes on alone.
+     * Queues a link, unless versions were abandoned while its step was built. Such a step goes to the log alone, since
+     * a gap in the chain would show the next step a version without the rows that belong to it.
      */
     synchronized void enqueue(Link link, Tip builtOn) {
         if (builtOn.generation == generation) {
@@ -122,13 +133,16 @@ final class Lane {
         }
     }
 
-    /** The link's version is committed, and so is every version before it. */
+    /** Takes a link that has landed out of the queue, with all before it, since those are decided too. */
     synchronized void settle(Link link) {
         undecided.subList(0, indexOf(link) + 1).clear();
         advance(link.table);
     }
 
-    /** The link did not land, and whatever was built on its version cannot. */
+    /**
+     * Takes a link that did not land out of the queue. If it made a version, all behind it goes too, being built on
+     * that.
+     */
     synchronized void abandon(Link link) {
         int index = indexOf(link);
         if (index >= 0 && link.edits == null) {

@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs tasks one at a time, in order of arrival. A lock would pass from thread to thread at the pace of the scheduler,
- * which on a busy node is a few dozen times a second; here one thread works through the whole backlog.
+ * which on a busy node is a few dozen times a second; here one thread works through the whole queue.
  */
 final class OneAtATime {
     private final Waits waits;
-    private final Deque<Runnable> backlog = new ArrayDeque<>();
+    private final Deque<Runnable> queue = new ArrayDeque<>();
     private boolean busy;
 
     private record Queued<T>(CompletableFuture<T> result, Runnable task) {}
@@ -57,15 +57,15 @@ final class OneAtATime {
 
     private synchronized <T> @Nullable Queued<T> queueIfBusy(Supplier<T> task) {
         if (busy) {
-            CompletableFuture<T> result = CompletableFuture.supplyAsync(Reservation.inherit(task), backlog::add);
-            return new Queued<>(result, backlog.getLast());
+            CompletableFuture<T> result = CompletableFuture.supplyAsync(Reservation.inherit(task), queue::add);
+            return new Queued<>(result, queue.getLast());
         }
         busy = true;
         return null;
     }
 
     private synchronized boolean withdraw(Runnable task) {
-        return backlog.remove(task);
+        return queue.remove(task);
     }
 
     private void drain(Runnable first) {
@@ -75,7 +75,7 @@ final class OneAtATime {
     }
 
     private synchronized @Nullable Runnable next() {
-        busy = !backlog.isEmpty();
-        return backlog.poll();
+        busy = !queue.isEmpty();
+        return queue.poll();
     }
 }

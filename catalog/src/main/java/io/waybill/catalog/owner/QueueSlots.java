@@ -7,22 +7,28 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The places in a table's queue, given out in order of arrival. A commit takes one before it holds any table. */
+/**
+ * The slots that bound a table's queue of undecided steps, given out in order of arrival. A commit takes its slots
+ * before any table's lock, so it holds no lock while it waits, and its {@link Step} gives them back as it leaves.
+ */
 final class QueueSlots {
     private final Waits waits;
     private final Queue<Waiter> waiting = new ArrayDeque<>();
     private int free;
     private final AtomicLong moves = new AtomicLong();
 
-    private record Waiter(CompletableFuture<Void> placed) {}
+    private record Waiter(CompletableFuture<Void> granted) {}
 
     QueueSlots(int count, Waits waits) {
         this.free = count;
         this.waits = waits;
     }
 
-    /** Returns whether it got one before the line stood still for so long, or {@link Waits#LONGEST} had passed. */
-    boolean take(Duration standstill) {
+    /**
+     * Waits for a slot, and returns whether it got one. It gives up once no waiter has got a slot for {@code stall}, or
+     * after {@link Waits#LONGEST} in all.
+     */
+    boolean take(Duration stall) {
         Waiter mine;
         long seen;
         synchronized (this) {
@@ -34,7 +40,7 @@ final class QueueSlots {
             waiting.add(mine);
             seen = moves.get();
         }
-        for (Duration waited = standstill; !waits.within(standstill, mine.placed); waited = waited.plus(standstill)) {
+        for (Duration waited = stall; !waits.within(stall, mine.granted); waited = waited.plus(stall)) {
             long now = moves.get();
             if (now == seen || waited.compareTo(Waits.LONGEST) >= 0) {
                 return !withdraw(mine);
@@ -50,7 +56,7 @@ final class QueueSlots {
             free++;
         } else {
             moves.incrementAndGet();
-            next.placed.complete(null);
+            next.granted.complete(null);
         }
     }
 

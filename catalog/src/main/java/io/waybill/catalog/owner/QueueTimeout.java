@@ -11,9 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How long one commit may wait for storage in its tables' queues. One table's storage must not hold up the commits of
- * others, nor one file those of its whole table. But a step that gives way undoes the queue behind it, so a transaction
- * stays for twice as long as those on its tables have lately needed.
+ * How long one commit may wait for storage in its tables' queues. {@link Pipeline} makes one for each commit, and keeps
+ * it through all of that commit's attempts. One table's storage must not hold up the commits of others, nor one file
+ * those of its whole table, so a step that waits too long gives way: it leaves the queues, and can still land if
+ * nothing overtakes it.
+ *
+ * <p>A commit to one table is timed only while its files are checked. A transaction is timed until it can be proposed.
+ * A step that gives way undoes the queue behind it, so a transaction gets twice as long as those on its tables have
+ * lately needed, from 2 to 8 seconds.
  */
 final class QueueTimeout {
     private static final Duration SHORTEST = Duration.ofSeconds(2);
@@ -26,8 +31,8 @@ final class QueueTimeout {
     private long beganNanos;
     private boolean answeredInTime;
 
-    /** What the transactions on one table have met. */
-    static final class Past {
+    /** How long one table's transactions have lately taken, and until when they pause after one has timed out. */
+    static final class History {
         private Duration slowest = Duration.ZERO;
         private long slowestAtNanos;
         private CompletableFuture<Void> pause = CompletableFuture.completedFuture(null);
@@ -36,7 +41,10 @@ final class QueueTimeout {
             return nowNanos - slowestAtNanos < LATELY.toNanos() ? slowest : Duration.ZERO;
         }
 
-        /** One that is nearly as slow renews it, or a single outlier would take all knowledge with it. */
+        /**
+         * Notes a transaction's time. One that is nearly as slow as the slowest replaces it, so that the estimate does
+         * not fall to zero when a single outlier lapses.
+         */
         private synchronized void took(Duration time, long nowNanos) {
             if (time.multipliedBy(4).compareTo(slowest(nowNanos).multipliedBy(3)) >= 0) {
                 slowest = time;
@@ -59,7 +67,10 @@ final class QueueTimeout {
         this.isTransaction = isTransaction;
     }
 
-    /** Whether it must first show, outside the queues, that storage answers. Or a stream of such would stop sound tables. */
+    /**
+     * Whether a transaction must first show, outside the queues, that storage answers for its tables. Otherwise a
+     * stream of transactions on one table whose storage hangs would stop the healthy tables that they also change.
+     */
     boolean standsAside(List<Lane> lanes) {
         return isTransaction && !answeredInTime && lanes.stream().anyMatch(this::hasLateWrite);
     }
@@ -67,7 +78,7 @@ final class QueueTimeout {
     /** Lets the commits that a transaction on these tables has just undone get through. Returns whether it waited. */
     boolean waitsOutPause(List<Lane> lanes) {
         CompletableFuture<Void> pauses = CompletableFuture.allOf(
-                lanes.stream().map(lane -> lane.stays.pause()).toArray(CompletableFuture[]::new));
+                lanes.stream().map(lane -> lane.timeouts.pause()).toArray(CompletableFuture[]::new));
         if (!isTransaction || pauses.isDone()) {
             return false;
         }
@@ -80,7 +91,7 @@ final class QueueTimeout {
         beganNanos = waits.platform().nanoTime();
         CompletableFuture<Void> checked = step.uploads().checked();
         long writes = warehouse.writesBegun();
-        if (isTransaction ? waits.within(length(lanes), step.needs(shared)) : waits.within(SHORTEST, checked)) {
+        if (isTransaction ? waits.within(timeout(lanes), step.needs(shared)) : waits.within(SHORTEST, checked)) {
             return false;
         }
         warehouse.noteLate(writes);
@@ -89,29 +100,29 @@ final class QueueTimeout {
         }
         if (isTransaction && !step.hasGivenWay()) {
             CompletableFuture<Void> end = waits.platform().after(SHORTEST);
-            lanes.stream().filter(this::hasLateWrite).forEach(lane -> lane.stays.pauseUntil(end));
+            lanes.stream().filter(this::hasLateWrite).forEach(lane -> lane.timeouts.pauseUntil(end));
         }
         step.giveWay();
         return true;
     }
 
-    /** The step has been decided. */
+    /** Notes how long a step took, now that the log has decided it. */
     void ended(List<Lane> lanes) {
         long now = waits.platform().nanoTime();
         Duration took = Duration.ofNanos(now - beganNanos);
         answeredInTime = took.compareTo(LONGEST) <= 0;
         if (isTransaction && answeredInTime) {
-            lanes.forEach(lane -> lane.stays.took(took, now));
+            lanes.forEach(lane -> lane.timeouts.took(took, now));
         }
     }
 
     /** What transactions on these tables have lately needed. */
     Duration expected(List<Lane> lanes) {
         long now = waits.platform().nanoTime();
-        return lanes.stream().map(lane -> lane.stays.slowest(now)).reduce(Duration.ZERO, Comparators::max);
+        return lanes.stream().map(lane -> lane.timeouts.slowest(now)).reduce(Duration.ZERO, Comparators::max);
     }
 
-    private Duration length(List<Lane> lanes) {
+    private Duration timeout(List<Lane> lanes) {
         return Duration.ofNanos(Math.clamp(2 * expected(lanes).toNanos(), SHORTEST.toNanos(), LONGEST.toNanos()));
     }
 

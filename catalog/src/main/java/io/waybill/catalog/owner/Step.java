@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * file that it names is in storage.
  */
 final class Step implements AutoCloseable {
-    private static final int TRIES_AT_PLACES = 5;
+    private static final int TRIES_FOR_SLOTS = 5;
     private static final ScopedValue<Queue<Runnable>> RELEASES = ScopedValue.newInstance();
 
     private final long stamp;
@@ -65,17 +65,18 @@ final class Step implements AutoCloseable {
     }
 
     /**
-     * Waits while a lane's queue is full. If that stands still, it gives back its places in the others and begins again with
-     * the full one, or transactions would fill a healthy table's queue. Its patience doubles each time, for queues that are only slow.
+     * Takes a slot in each lane, and waits while one is full. If that queue stalls, the step gives back its other slots
+     * and begins again with the full lane, since waiting transactions would otherwise fill a healthy table's queue. Its
+     * patience doubles each time, for queues that are only slow.
      */
-    void takePlaces(List<Lane> lanes, Duration standstill) {
+    void takeSlots(List<Lane> lanes, Duration stall) {
         List<Lane> order = new ArrayList<>(lanes);
-        for (int tries = 0; tries < TRIES_AT_PLACES; tries++) {
+        for (int tries = 0; tries < TRIES_FOR_SLOTS; tries++) {
             while (taken.size() < order.size()
                     && order.get(taken.size())
-                            .places
-                            .take(taken.isEmpty() ? Waits.LONGEST : standstill.multipliedBy(1L << tries))) {
-                taken.add(order.get(taken.size()).places);
+                            .slots
+                            .take(taken.isEmpty() ? Waits.LONGEST : stall.multipliedBy(1L << tries))) {
+                taken.add(order.get(taken.size()).slots);
             }
             if (taken.size() == order.size()) {
                 return;
@@ -84,7 +85,7 @@ final class Step implements AutoCloseable {
                 break;
             }
             Collections.swap(order, 0, taken.size());
-            givePlacesBack();
+            giveSlotsBack();
         }
         throw new UnavailableException("The table's queue of commits stays full");
     }
@@ -157,15 +158,17 @@ final class Step implements AutoCloseable {
         links.clear();
         release(landed);
         applied.complete(landed);
-        givePlacesBack();
+        giveSlotsBack();
     }
 
-    private void givePlacesBack() {
+    private void giveSlotsBack() {
         taken.forEach(QueueSlots::giveBack);
         taken.clear();
     }
 
-    /** Its files, and its predecessors' turns at the log. */
+    /**
+     * Completes once the step's files are in storage, and each step that it was built on has been proposed or has left.
+     */
     CompletableFuture<Void> needs(@Nullable Uploads sharedFiles) {
         List<CompletableFuture<?>> needs = new ArrayList<>(predecessorsProposed);
         needs.add(uploads.written());
@@ -192,7 +195,10 @@ final class Step implements AutoCloseable {
                 && !bases.entrySet().stream().allMatch(it -> it.getKey().endsAt(it.getValue()));
     }
 
-    /** Each step that this lets go releases the next, so they take turns in a loop, or a long queue would overflow the stack. */
+    /**
+     * Tells the steps behind this one whether it was proposed. Each of those releases the next, so the releases run in
+     * a loop, where recursion through a long queue would overflow the stack.
+     */
     private void release(boolean isProposed) {
         Runnable release = () -> proposed.complete(isProposed);
         if (RELEASES.isBound()) {

@@ -10,7 +10,7 @@ public record TableChange(TableIdentifier name, Naming naming, Change change) {
         KEEP,
         /** It must be free, and goes to a new table. */
         CREATE,
-        /** The same, as the requirement of a commit. */
+        /** Like {@link #CREATE}, but asked for by a commit's {@code assert-create} requirement. */
         ASSERT_CREATE,
         /** It goes to a new table, and any table that had it is dropped. */
         TAKE_OVER,

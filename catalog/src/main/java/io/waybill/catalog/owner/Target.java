@@ -33,9 +33,14 @@ import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
-/** A change with its name resolved, for one attempt. */
+/**
+ * One table's part in an {@link Attempt}: a change, and the table that its name stood for when the attempt began. The
+ * name is read through the attempt's transaction, so the command is stale if the name has moved since.
+ */
 final class Target {
-    /** Random, and short because every key record holds one. A clash fails the new table's condition. */
+    /**
+     * A table's id is random, and short because every key record holds one. A clash fails the new table's condition.
+     */
     private static final long MAX_TABLE_ID = 1L << 35;
 
     private final TableChange change;
@@ -102,7 +107,7 @@ final class Target {
             return draft == null ? List.of() : repeats.earlierUnlessSuperseded(draft.lineage());
         }
         if (caller.confined() && repeats.snapshots() > 0 && meansAStranger(rows)) {
-            // Without a look, since the status would show whether a guess at its runs or files is right.
+            // That table is not searched, since the status would show whether a guess at its runs or files is right.
             throw mayHaveLandedElsewhere();
         }
         try {
@@ -165,12 +170,16 @@ final class Target {
         return change.name();
     }
 
-    /** What it does besides adding snapshots. */
+    /** What the change does besides adding snapshots. */
     Extras.Part extras() {
         return new Extras.Part(lane == null ? 0 : lane.tableId(), change(), _ -> false);
     }
 
-    /** The same as a repeat asks it: of the table where it landed, and if wanted without what is so already. */
+    /**
+     * The extras that a repeat asks for, keyed by the table in which it landed.
+     *
+     * @param withoutMoot whether to leave out the updates that would change nothing by now
+     */
     Extras.Part extrasAsked(@Nullable Draft draft, List<Repeats.Earlier> earlier, boolean withoutMoot) {
         if (meansAnother(draft)) {
             return new Extras.Part(
@@ -214,7 +223,10 @@ final class Target {
         return tableIds.stream().map(id -> new Lineage(id, new Overlay(rows, List.of())));
     }
 
-    /** A confined caller gets only those of a table that has had the name, and so has been under its grant. */
+    /**
+     * The tables with a UUID, from which a registered table learns its runs. A confined caller gets only those that
+     * have had the name, and so have been under its grant.
+     */
     private List<Lineage> originals(String uuid, Rows rows) {
         List<Long> named = FormerName.tables(rows, change.name());
         List<Long> originals = Uuids.tables(rows, uuid).stream()

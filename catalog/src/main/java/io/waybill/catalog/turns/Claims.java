@@ -11,7 +11,11 @@ import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
-/** Which clients have lost races on which tables, and how many turns each is owed for that. */
+/**
+ * Which clients have lost races on which tables, and how many turns each is owed for that. {@link Turns} adds one for
+ * each lost commit, and a load redeems one. A claim lapses after 30 seconds, and a client that has lost in four of its
+ * own turns is owed no more until then.
+ */
 final class Claims {
     private static final Duration LIFETIME = Duration.ofSeconds(30);
     private static final int MAX_OVERRUNS = 4;

@@ -19,8 +19,13 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has each table to itself, and who is waiting. Commits by others wait out a turn and then go together, and the next
- * turn starts when they are done. A table has a line only while something is happening on it.
+ * Who has each table to itself, and who is waiting. {@link Turns} calls it from requests' threads, and timers end the
+ * turns that lapse, all under this object's monitor. Nothing blocks here: a caller gets a future to wait for.
+ *
+ * <p>A table has at most one turn at a time, and a turn starts only when no commit is running there. Commits by others
+ * wait out a turn and then go together, and the next turn starts when they are done. A turn that lapses unused puts its
+ * table in <em>debt</em>, which time pays off, and a table that is deep in debt gives no turns. A table has a line only
+ * while something is happening on it.
  */
 final class Lines {
     /** Turns that lapse may stall a table for a tenth of the time, and for three seconds in a row. */
@@ -49,7 +54,10 @@ final class Lines {
 
     private record Entrant(
             List<TableIdentifier> tables, Writer writer, CompletableFuture<Void> admitted, int turnsWaited) {
-        /** Once it has waited out one turn, it goes ahead of those that have yet to start. */
+        /**
+         * Whether the commit must wait at this line. Once it has waited out one turn, it goes ahead of turns that have
+         * yet to start.
+         */
         boolean waitsAt(Line line) {
             return line.current == null
                     ? turnsWaited == 0 && !line.waiting.isEmpty()
@@ -224,7 +232,10 @@ final class Lines {
         held.forEach(it -> admitOrHold(new Entrant(it.tables, it.writer, it.admitted, it.turnsWaited + 1)));
     }
 
-    /** All or none: a transaction that entered one table while it waited for another would pass that wait on. */
+    /**
+     * Admits a commit to all of its tables or to none, since a transaction that entered one table while it waited for
+     * another would hold up the first table's next turn.
+     */
     private void admitOrHold(Entrant entrant) {
         for (TableIdentifier table : entrant.tables) {
             Line line = lines.get(table);
@@ -252,7 +263,7 @@ final class Lines {
         turn.timer = platform.after(length);
         var _ = turn.timer.thenRun(() -> {
             synchronized (this) {
-                if (stopped == turn.timersStopped) { // or it was stopped just as it fired
+                if (stopped == turn.timersStopped) { // A timer can be stopped just as it fires.
                     then.run();
                 }
             }

@@ -15,7 +15,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 
-/** A writer that lost gets its tables for a bounded time from its next load. */
+/**
+ * Keeps a strict writer from losing race after race. A writer that has lost one gets its tables to itself, from its
+ * next load until its commit is queued or a bounded time has passed. Loads call {@link #beforeLoad} and commits call
+ * {@link #pass}, each on its request's thread, which may block there.
+ *
+ * <p>{@link Claims} says who is owed a turn, and {@link Lines} who has one and who waits. A table gives one turn at a
+ * time, and a load waits only if it is owed one. Turns are kept in this node's memory and serve only fairness, so one
+ * that is lost or spoiled costs a retry.
+ */
 public final class Turns {
     private static final Duration SHORTEST = Duration.ofMillis(150);
     private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
@@ -24,7 +32,7 @@ public final class Turns {
     /** A transaction's next load must reach this node, which alone knows that it lost. */
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(6);
 
-    /** In a line that moves. Shorter than the timeouts of stock clients and load balancers. */
+    /** The longest that a load waits in a line that moves. Stock clients and load balancers time out later. */
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
 
     private static final Duration FOR_EACH_FURTHER_TABLE = Duration.ofMillis(10);
@@ -34,7 +42,7 @@ public final class Turns {
     private final Lines lines;
     private final Claims claims;
 
-    /** A commit's leave to go ahead. The next turn on its tables starts once it is closed. */
+    /** A commit's permission to go ahead. The next turn on its tables starts once it is closed. */
     public final class Pass implements AutoCloseable {
         private final List<TableIdentifier> tables;
         private List<TableIdentifier> entered;
@@ -55,7 +63,10 @@ public final class Turns {
             }
         }
 
-        /** The commit lost a race, so its writer is owed a turn. One that it has stays: it may be another commit's. */
+        /**
+         * Notes that the commit lost a race, so that its writer is owed a turn. A turn that the writer has now goes on,
+         * since it may be for another of its commits.
+         */
         public void lost() {
             for (TableIdentifier table : tables) {
                 claims.lost(table, writer, tables);
@@ -92,7 +103,7 @@ public final class Turns {
      * @param doomed it is going to be refused, which spoils nothing
      */
     public Pass pass(List<TableIdentifier> tables, Writer writer, boolean doomed) {
-        // Before it waits, and whether or not it then lands.
+        // A writer that comes back late was only slow, so its lapsed turn is forgiven, whether or not it now lands.
         for (TableIdentifier table : tables) {
             Claims.Claim claim = claims.of(table, writer.client());
             if (claim != null && claim.loser().covers(writer)) {

@@ -97,52 +97,54 @@ class LaneTest {
     }
 
     @Test
-    void aTransactionThatWaitsForAPlaceInOneQueueGivesUpItsPlaceInAnother() {
+    void aTransactionThatWaitsForASlotInOneQueueGivesUpItsSlotInAnother() {
         ManualClock clock = new ManualClock();
         Lane healthy = new Lane(1, ledger, new Waits(clock), _ -> {});
         Lane stuck = new Lane(2, ledger, new Waits(clock), _ -> {});
         for (int i = 0; i < Lane.MAX_UNDECIDED; i++) {
-            assertThat(healthy.places.take(Duration.ZERO)).isTrue();
-            assertThat(stuck.places.take(Duration.ZERO)).isTrue();
+            assertThat(healthy.slots.take(Duration.ZERO)).isTrue();
+            assertThat(stuck.slots.take(Duration.ZERO)).isTrue();
         }
-        healthy.places.giveBack();
+        healthy.slots.giveBack();
         Duration hold = Duration.ofSeconds(2);
         CompletableFuture<Void> transaction = CompletableFuture.runAsync(
-                () -> step().takePlaces(List.of(healthy, stuck), hold), Thread::startVirtualThread);
+                () -> step().takeSlots(List.of(healthy, stuck), hold), Thread::startVirtualThread);
         await().atMost(Duration.ofSeconds(30)).until(() -> clock.runningTimers() == 1);
 
         clock.advance(hold);
 
-        await().atMost(Duration.ofSeconds(30)).until(() -> healthy.places.take(Duration.ZERO));
-        healthy.places.giveBack();
-        stuck.places.giveBack();
+        await().atMost(Duration.ofSeconds(30)).until(() -> healthy.slots.take(Duration.ZERO));
+        healthy.slots.giveBack();
+        stuck.slots.giveBack();
         assertThat(transaction).succeedsWithin(Duration.ofSeconds(30));
     }
 
     @Test
-    void aTransactionKeepsItsPlaceInOneQueueWhileTheOtherMoves() {
+    void aTransactionKeepsItsSlotInOneQueueWhileTheOtherMoves() {
         ManualClock clock = new ManualClock();
         Lane one = new Lane(1, ledger, new Waits(clock), _ -> {});
         Lane busy = new Lane(2, ledger, new Waits(clock), _ -> {});
         for (int i = 0; i < Lane.MAX_UNDECIDED; i++) {
-            assertThat(one.places.take(Duration.ZERO)).isTrue();
-            assertThat(busy.places.take(Duration.ZERO)).isTrue();
+            assertThat(one.slots.take(Duration.ZERO)).isTrue();
+            assertThat(busy.slots.take(Duration.ZERO)).isTrue();
         }
-        one.places.giveBack();
-        var _ = CompletableFuture.supplyAsync(() -> busy.places.take(Waits.LONGEST), Thread::startVirtualThread);
+        one.slots.giveBack();
+        var _ = CompletableFuture.supplyAsync(() -> busy.slots.take(Waits.LONGEST), Thread::startVirtualThread);
         await().atMost(Duration.ofSeconds(30)).until(() -> clock.runningTimers() == 1);
         Duration hold = Duration.ofSeconds(2);
         CompletableFuture<Void> transaction = CompletableFuture.runAsync(
-                () -> step().takePlaces(List.of(one, busy), hold), Thread::startVirtualThread);
+                () -> step().takeSlots(List.of(one, busy), hold), Thread::startVirtualThread);
         await().atMost(Duration.ofSeconds(30)).until(() -> clock.runningTimers() == 2);
-        busy.places.giveBack();
+        busy.slots.giveBack();
         await().atMost(Duration.ofSeconds(30)).until(() -> clock.runningTimers() == 1);
 
         clock.advance(hold);
         await().atMost(Duration.ofSeconds(30)).until(() -> clock.runningTimers() == 1);
 
-        assertThat(one.places.take(Duration.ZERO)).as("a rival takes its place").isFalse();
-        busy.places.giveBack();
+        assertThat(one.slots.take(Duration.ZERO))
+                .as("another commit takes its slot")
+                .isFalse();
+        busy.slots.giveBack();
         assertThat(transaction).succeedsWithin(Duration.ofSeconds(30));
     }
 

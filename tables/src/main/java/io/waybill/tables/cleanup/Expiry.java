@@ -42,7 +42,7 @@ public final class Expiry implements Change {
 
     private static final int MAX_SNAPSHOTS_AT_ONCE = 5_000;
 
-    private final List<SinkCheckpoint> marks;
+    private final List<SinkCheckpoint> checkpoints;
     private final Function<Definition, @Nullable Retention> retention;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
@@ -54,7 +54,7 @@ public final class Expiry implements Change {
      */
     public Expiry(Draft preview, Rows rows, Function<Definition, @Nullable Retention> retention) {
         this.retention = retention;
-        this.marks = SinkCheckpoint.all(rows, preview.tableId());
+        this.checkpoints = SinkCheckpoint.all(rows, preview.tableId());
         Retention wanted = retention.apply(preview.definition());
         this.due = wanted == null
                 ? null
@@ -116,15 +116,15 @@ public final class Expiry implements Change {
     private Map<Long, Long> heldBySinks(Draft draft) {
         Lineage table = draft.lineage();
         Map<Long, Long> held = new HashMap<>();
-        for (SinkCheckpoint mark : marks) {
+        for (SinkCheckpoint checkpoint : checkpoints) {
             // Kafka Connect builds its commits anew, so nothing but that snapshot tells it which files it has added.
-            long since = mark.isKafkas() ? Long.MIN_VALUE : draft.nowMillis() - STREAM_RETENTION.toMillis();
-            if (mark.atMillis() <= since || mark.isSparks()) {
+            long since = checkpoint.isKafkas() ? Long.MIN_VALUE : draft.nowMillis() - STREAM_RETENTION.toMillis();
+            if (checkpoint.atMillis() <= since || checkpoint.isSparks()) {
                 continue;
             }
-            Lineage.Landed last = table.landed(mark.snapshotId());
-            boolean discarded = last == null || !table.isAncestor(last, draft.headOf(mark.branch()));
-            Stream.of(last, discarded ? SinkCheckpoints.beforeRollback(table, mark, since) : null)
+            Lineage.Landed last = table.landed(checkpoint.snapshotId());
+            boolean discarded = last == null || !table.isAncestor(last, draft.headOf(checkpoint.branch()));
+            Stream.of(last, discarded ? SinkCheckpoints.beforeRollback(table, checkpoint, since) : null)
                     .filter(sought -> sought != null && sought.retained())
                     .forEach(sought -> draft.refs().values().stream()
                             .filter(ref -> table.isAncestor(sought, ref.snapshotId()))

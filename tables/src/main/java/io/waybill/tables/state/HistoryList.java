@@ -21,30 +21,30 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable JSON array that is cheap to extend and already rendered: perhaps a {@link UnreadHistory}, then compressed
- * chunks, then a short open tail. Whatever needs the backlog may throw {@link Superseded}.
+ * An immutable JSON array that is cheap to extend and already rendered: perhaps an {@link UnreadHistory}, then
+ * compressed chunks, then a short open tail. Whatever needs the unread history may throw {@link Superseded}.
  */
 public final class HistoryList {
     static final HistoryList EMPTY = new HistoryList(null, List.of(), 0, List.of(), 0);
     private static final long BYTES_PER_ORDINAL = 32;
 
-    private final @Nullable UnreadHistory backlog;
+    private final @Nullable UnreadHistory unread;
     private final List<Chunk> chunks;
     private final long chunkWeight;
     private final List<Entry> tail;
     private final int size;
 
     private HistoryList(
-            @Nullable UnreadHistory backlog, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
-        this.backlog = backlog;
+            @Nullable UnreadHistory unread, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
+        this.unread = unread;
         this.chunks = chunks;
         this.chunkWeight = chunkWeight;
         this.tail = tail;
         this.size = size;
     }
 
-    static HistoryList of(UnreadHistory backlog) {
-        return backlog.size() == 0 ? EMPTY : new HistoryList(backlog, List.of(), 0, List.of(), backlog.size());
+    static HistoryList of(UnreadHistory unread) {
+        return unread.size() == 0 ? EMPTY : new HistoryList(unread, List.of(), 0, List.of(), unread.size());
     }
 
     public int size() {
@@ -58,7 +58,7 @@ public final class HistoryList {
 
     /** The entries from an ordinal on. It keeps none in memory, and passes over any that have been removed since. */
     public Stream<Entry> streamFrom(long ordinal) {
-        Stream<Chunk> all = backlog == null ? chunks.stream() : Stream.concat(backlog.pages(ordinal), chunks.stream());
+        Stream<Chunk> all = unread == null ? chunks.stream() : Stream.concat(unread.pages(ordinal), chunks.stream());
         return Stream.concat(
                         all.filter(chunk -> chunk.last() >= ordinal).flatMap(chunk -> chunk.entries().stream()),
                         tail.stream())
@@ -66,12 +66,12 @@ public final class HistoryList {
     }
 
     boolean isInMemory() {
-        return backlog == null || backlog.isRead();
+        return unread == null || unread.isRead();
     }
 
     long firstOrdinalOr(long fallback) {
-        if (backlog != null) {
-            return backlog.first();
+        if (unread != null) {
+            return unread.first();
         }
         if (!chunks.isEmpty()) {
             return chunks.getFirst().first();
@@ -89,7 +89,7 @@ public final class HistoryList {
     }
 
     long weight() {
-        return (backlog == null ? 0 : backlog.weight()) + chunkWeight + Entry.weigh(tail);
+        return (unread == null ? 0 : unread.weight()) + chunkWeight + Entry.weigh(tail);
     }
 
     /** The newest entry stays in the tail, since it is the one most asked for. */
@@ -100,16 +100,16 @@ public final class HistoryList {
         List<Entry> open = new ArrayList<>(tail);
         open.addAll(entries);
         if (Entry.length(open) - open.getLast().json().length < Chunk.SMALL_BYTES) {
-            return new HistoryList(backlog, chunks, chunkWeight, open, size + entries.size());
+            return new HistoryList(unread, chunks, chunkWeight, open, size + entries.size());
         }
         List<Chunk> sealed = Chunk.extend(chunks, open.subList(0, open.size() - 1));
-        return new HistoryList(backlog, sealed, Chunk.weigh(sealed), List.of(open.getLast()), size + entries.size());
+        return new HistoryList(unread, sealed, Chunk.weigh(sealed), List.of(open.getLast()), size + entries.size());
     }
 
     /** The ordinals before {@code end} of the entries that are about some snapshots, in order. */
     List<Long> find(long end, LongPredicate snapshotIds) {
         List<Long> found = new ArrayList<>();
-        Stream.of(backlog == null ? Stream.<Chunk>empty() : backlog.pages(0), chunks.stream())
+        Stream.of(unread == null ? Stream.<Chunk>empty() : unread.pages(0), chunks.stream())
                 .forEach(some -> some.takeWhile(chunk -> chunk.first() < end).forEach(chunk -> {
                     for (int i = 0; i < chunk.size() && chunk.ordinals()[i] < end; i++) {
                         if (snapshotIds.test(chunk.snapshotIds()[i])) {
@@ -132,21 +132,24 @@ public final class HistoryList {
         if (count >= size) {
             return this;
         }
-        if (backlog != null && !backlog.isRead()) {
-            return newestOfUnread(count, backlog);
+        if (unread != null && !unread.isRead()) {
+            return newestOfUnread(count, unread);
         }
         return from(ordinals().skip(Math.max(size - count, 0)).findFirst().orElse(Long.MAX_VALUE));
     }
 
-    /** Without the entries at these ordinals, which are in order. A backlog is read only as far as the last of them. */
+    /**
+     * Without the entries at these ordinals, which are in order. Unread history is read only as far as the last of
+     * them.
+     */
     HistoryList minus(List<Long> ordinals) {
         Set<Long> gone = new HashSet<>(ordinals);
         long last = ordinals.getLast();
         LongPredicate stays = ordinal -> ordinal > last || !gone.contains(ordinal);
-        if (backlog == null || backlog.isRead()) {
+        if (unread == null || unread.isRead()) {
             return keep(allChunks(), stays);
         }
-        UnreadHistory older = backlog.keep(stays, last);
+        UnreadHistory older = unread.keep(stays, last);
         HistoryList newer = keep(chunks, stays);
         return older.size() == 0
                 ? newer
@@ -158,7 +161,7 @@ public final class HistoryList {
         if (first <= firstOrdinalOr(first)) {
             return this;
         }
-        List<Chunk> older = backlog == null ? List.of() : backlog.chunksFrom(first);
+        List<Chunk> older = unread == null ? List.of() : unread.chunksFrom(first);
         return keep(
                 Iterables.filter(Iterables.concat(older, chunks), chunk -> chunk.last() >= first),
                 ordinal -> ordinal >= first);
@@ -173,7 +176,7 @@ public final class HistoryList {
     HistoryList named(Set<Long> snapshotIds) {
         Predicate<Entry> wanted = entry -> snapshotIds.contains(entry.snapshotId());
         NavigableSet<Entry> found = new TreeSet<>(Comparator.comparingLong(Entry::ordinal));
-        Stream.concat(tail.stream(), backlog == null ? Stream.empty() : backlog.named().stream())
+        Stream.concat(tail.stream(), unread == null ? Stream.empty() : unread.named().stream())
                 .filter(wanted)
                 .forEach(found::add);
         Consumer<List<Chunk>> search = some -> some.reversed().stream()
@@ -181,8 +184,8 @@ public final class HistoryList {
                 .filter(chunk -> Arrays.stream(chunk.snapshotIds()).anyMatch(snapshotIds::contains))
                 .forEach(chunk -> chunk.entries().stream().filter(wanted).forEach(found::add));
         search.accept(chunks);
-        if (backlog != null && found.size() < snapshotIds.size()) {
-            search.accept(backlog.chunks());
+        if (unread != null && found.size() < snapshotIds.size()) {
+            search.accept(unread.chunks());
         }
         return EMPTY.plus(List.copyOf(found));
     }
@@ -217,9 +220,9 @@ public final class HistoryList {
     }
 
     private List<Chunk> allChunks() {
-        return backlog == null
+        return unread == null
                 ? chunks
-                : Stream.concat(backlog.chunks().stream(), chunks.stream()).toList();
+                : Stream.concat(unread.chunks().stream(), chunks.stream()).toList();
     }
 
     private LongStream ordinals() {

@@ -18,7 +18,8 @@ public final class KnownDirectories {
     private KnownDirectories(Overlay rows, long tableId) {
         this.rows = rows;
         this.tableId = tableId;
-        // First, because a survey takes its mark away after it has entered the directories.
+        // This is read first, because a scan enters the directories before it clears the row that says they are
+        // unknown.
         this.anywhere = Footprint.mayBeAnywhere(rows, tableId);
     }
 

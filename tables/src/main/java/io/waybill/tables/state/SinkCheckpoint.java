@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * snapshot too, by a fork or a fast-forward.
  *
  * @param position how far the stream had come
- * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the mark was written before lines were kept
+ * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the row was written before lines were kept
  */
 public record SinkCheckpoint(
         String stream, long serial, long snapshotId, long atMillis, String position, String branch, long line) {
@@ -21,9 +21,9 @@ public record SinkCheckpoint(
 
     /** Each stream's last commit to each branch. */
     public static List<SinkCheckpoint> all(Rows rows, long tableId) {
-        List<SinkCheckpoint> marks = new ArrayList<>();
-        RowKind.STREAM.forEach(rows, tableId, (name, row) -> marks.add(read(name.text(), row)));
-        return marks;
+        List<SinkCheckpoint> checkpoints = new ArrayList<>();
+        RowKind.STREAM.forEach(rows, tableId, (name, row) -> checkpoints.add(read(name.text(), row)));
+        return checkpoints;
     }
 
     /** The stream's last commit to any branch. */

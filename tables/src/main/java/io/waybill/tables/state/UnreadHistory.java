@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The entries that a list had when its table was read, left in the ledger's rows until someone needs them. An append
- * never does. Later versions share the backlog, so it is read once.
+ * never does. Later versions share this object, so it is read once.
  *
  * <p>Rows are only ever removed from its range. So it is either all there, or {@link Superseded}. A version that removes
- * some gets a new backlog, which holds in memory what stays before the last of them.
+ * some gets a new one, which holds in memory what stays before the last of them.
  */
 final class UnreadHistory {
     /** A guess, until it is read. */

@@ -93,18 +93,18 @@ public final class SharedPuffinFiles {
                 .filter(it -> requireNonNullElse(it.count(SnapshotSummary.REMOVED_DELETE_FILES_PROP), 0L) > 0)
                 .limit(MAX_SNAPSHOTS_READ)
                 .toList();
-        Entry survivor = removers.isEmpty()
+        Entry oldestKept = removers.isEmpty()
                 ? null
                 : history.streamFrom(0)
                         .filter(entry -> !expiring.contains(entry.snapshotId()))
                         .findFirst()
                         .orElse(null);
-        if (survivor == null) {
+        if (oldestKept == null) {
             return null;
         }
-        SnapshotInfo kept = SnapshotInfo.of(survivor);
+        SnapshotInfo kept = SnapshotInfo.of(oldestKept);
         SnapshotInfo risky = firstToHarm(kept, removers);
-        // Sparing the survivor's parent leaves the chain whole, so its own vectors are then at risk.
+        // Sparing that snapshot's parent leaves the chain whole, so its own vectors are then at risk.
         return risky != null && Objects.equals(kept.parentId(), risky.id())
                 ? requireNonNullElse(firstToHarm(risky, removers.subList(0, removers.indexOf(risky))), risky)
                 : risky;

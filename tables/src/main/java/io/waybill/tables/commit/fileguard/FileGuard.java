@@ -39,10 +39,14 @@ import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops a restarted engine, which has lost its key, from adding the same files again. Each file gets a day-long note
- * of the snapshots that added and removed it; the newest of them on the branch says whether its rows are still there,
- * unless the branch's {@link Census} is newer, which has files of any age.
- * If they were rewritten, they are there for as long as those of any file that they went into.
+ * Keeps a branch from getting one data file twice, as it would when a restarted engine has lost its key and adds the
+ * same files again. A commit calls {@link #admit} for each snapshot while it builds its draft, under the table's lock,
+ * and the notes land in the same command as the snapshot.
+ *
+ * <p>Each file gets a day-long note of the snapshots that added and removed it. The newest of them on the branch says
+ * whether the file's rows are still there, unless the branch's {@link Census}, which has files of any age, is newer.
+ * Rows that were rewritten are there for as long as those of any file that they went into. A commit that would bring
+ * such rows again is refused.
  */
 public final class FileGuard {
     private static final int MAX_EVENTS = 256;
@@ -125,7 +129,7 @@ public final class FileGuard {
         }
     }
 
-    /** Only notes them. */
+    /** Notes a snapshot's files as {@link #admit} does, without checking them. */
     public static void note(Draft draft, SnapshotInfo snapshot, List<String> added, Set<String> removed) {
         note(draft, snapshot, historyOf(draft.lineage(), added), removed, Map.of());
     }
@@ -148,7 +152,7 @@ public final class FileGuard {
         draft.lineage().rows().putNote(unseenRemovalsKey(draft.lineage()), new byte[0]);
     }
 
-    /** Enough for {@link #requireUnseen}, as for a statistics file, which has no rows. */
+    /** Notes files that have no rows, such as statistics files, so that {@link #requireUnseen} knows them. */
     public static void noteSeen(Draft draft, Collection<String> files) {
         historyOf(draft.lineage(), files).forEach((file, events) -> write(draft, FileId.of(file), SEEN, events));
     }
@@ -339,7 +343,10 @@ public final class FileGuard {
         return history;
     }
 
-    /** A compaction does. An overwrite that adds files may be a copy-on-write update, so it counts too. */
+    /**
+     * Whether a snapshot's new files may hold rows of the files that it removes. A compaction's do, and so may an
+     * overwrite's, since that may be a copy-on-write update.
+     */
     public static boolean carriesRowsOver(SnapshotInfo snapshot) {
         return !snapshot.is(DataOperations.DELETE)
                 && !Boolean.parseBoolean(snapshot.summary().get(SnapshotSummary.REPLACE_PARTITIONS_PROP));
@@ -374,7 +381,7 @@ public final class FileGuard {
                 message, together ? requireNonNull(landed).receipt() : null);
     }
 
-    /** Newest first. */
+    /** The events in a file's note, newest first. */
     private static List<Event> read(Lineage table, FileId file) {
         byte[] note = table.rows().note(key(table, file));
         return note == null ? List.of() : new Unpacker(note).untilEnd(Event::read);

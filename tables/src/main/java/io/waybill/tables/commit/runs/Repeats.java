@@ -152,7 +152,10 @@ public final class Repeats {
                 .toList();
     }
 
-    /** The same, but none if it is a whole rerun that {@linkplain Change#supersedes must land}. It then lands as no run. */
+    /**
+     * Like {@link #earlier(Lineage)}, but empty for a whole rerun that {@linkplain Change#supersedes must land}. That
+     * then lands as no run.
+     */
     public List<Earlier> earlierUnlessSuperseded(Lineage table) {
         List<Earlier> earlier = earlier(table);
         supersedes = !earlier.isEmpty()
@@ -209,7 +212,10 @@ public final class Repeats {
         }
     }
 
-    /** A run was judged by its branch as the request found it, and the request may have started that again elsewhere. */
+    /**
+     * Judges each run again by the snapshot that it has landed on. It was first judged by its branch as the request
+     * found it, but the request may have restarted that branch from another snapshot.
+     */
     private void requireNewToParents(Lineage table) {
         Lineage before = new Lineage(table.tableId(), table.rows().before());
         Map<Long, @Nullable Long> landedOn = new HashMap<>();
@@ -261,7 +267,10 @@ public final class Repeats {
         return Refusal.cannotTell(run.describe() + " is in the commit twice");
     }
 
-    /** For a request without a key. An append that names no snapshot and no run has only its files to be known by. */
+    /**
+     * Refuses a request without a key that may be a resend. An append that names no snapshot and no run has only its
+     * files to be known by.
+     */
     public void requireNoResend(Draft draft) {
         Lineage before = new Lineage(draft.tableId(), draft.lineage().rows().before());
         additions.stream()
@@ -319,7 +328,10 @@ public final class Repeats {
                 && addition.files().get().added().indexOf("") == 0;
     }
 
-    /** Iceberg's library sends a replacement again unchanged, so a 409 would gain it nothing. */
+    /**
+     * Refuses with a 422 a replacement of the table whose files are live on main. Iceberg's library sends a replacement
+     * again unchanged, so a 409 would gain it nothing.
+     */
     private static void requireNoneReplaced(Lineage table, List<String> files, Refusal conflict, long nowMillis) {
         try {
             FileGuard.requireNew(table, table.headOf(SnapshotRef.MAIN_BRANCH), files, Set.of(), nowMillis);
