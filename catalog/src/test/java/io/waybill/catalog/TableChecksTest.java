@@ -2,9 +2,14 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
+import io.waybill.catalog.names.Names;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.state.CheckRow;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that comes back is served only after one search, which no request waits long for. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -70,6 +76,21 @@ class TableChecksTest extends OnOneTable {
         catalog.io.deleteFile(live.location());
 
         restore(catalog.io);
+
+        assertThat(load()).isEqualTo(422);
+    }
+
+    /** That release wrote this row once it had found main's list and manifests, and looked for data files at each load. */
+    @Test
+    @ExpectedToFail(
+            value = "The row that 6335daf wrote after a restore passes for that of a search",
+            withExceptions = AssertionError.class)
+    void aRestoredTableThatTheLastReleaseRefusedForLackOfDataStaysRefusedAfterTheUpgrade() {
+        catalog.io.deleteFile(live.location());
+        Ledger restored = restore(catalog.io);
+        long id = Names.tableId(restored.rows().get(Names.key(NAME)));
+        Edit mended = new Edit.Put(CheckRow.key(id), Longs.toByteArray(restored.restoredAtMillis()));
+        restored.propose(new Command(null, List.of(), List.of(mended))).join();
 
         assertThat(load()).isEqualTo(422);
     }
