@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.tables.files.Uploads;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -44,6 +45,20 @@ class StorageReadsTest {
         assertThat(readsOf(catalog.other, append(catalog.newFile(0)), 200))
                 .hasSize(4)
                 .contains(table.currentSnapshot().manifestListLocation());
+    }
+
+    @Test
+    void everyFileThatAnAppendWritesMayBeSentTwice() {
+        catalog.files.clear();
+        catalog.append("t");
+        table.refresh();
+
+        assertThat(catalog.files)
+                .filteredOn(file -> file.contains("/metadata/"))
+                .hasSizeGreaterThanOrEqualTo(3)
+                .allMatch(Uploads::isWrittenOnce);
+        assertThat(Uploads.isWrittenOnce(catalog.warehouse + "/_waybill/marks/n1-17"))
+                .isFalse();
     }
 
     private String append(DataFile file) {

@@ -37,6 +37,8 @@ import io.waybill.server.security.AuditLog;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
 import io.waybill.storage.WholeFileIO;
+import io.waybill.storage.s3.LeanS3FileIO;
+import io.waybill.tables.files.Uploads;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -273,6 +275,8 @@ public final class Node implements AutoCloseable {
         FileIO storage = openStorage(config);
         if (storage instanceof LocalFileIO directories) {
             directories.requireMounted(config.catalog().warehouses(), config.dataDirectory());
+        } else if (storage instanceof LeanS3FileIO s3) {
+            s3.hedge(Uploads::isWrittenOnce);
         }
         return storage;
     }

@@ -16,19 +16,16 @@ import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.internal.VertxInternal;
 import io.vertx.core.internal.buffer.BufferInternal;
-import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Blocking HTTP over a few shared event loops. Each loop has a pool of its own, so a request changes thread only twice. */
+/** HTTP over a few shared event loops. Each loop has a pool of its own, so a request changes thread only twice. */
 final class Connections implements AutoCloseable {
     private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final Vertx VERTX = Vertx.vertx(new VertxOptions()
@@ -86,7 +83,8 @@ final class Connections implements AutoCloseable {
                 .toList();
     }
 
-    Response send(S3Request request, Map<String, String> headers) throws IOException {
+    /** The result completes on an event loop, at the latest when the request times out. */
+    CompletableFuture<Response> send(S3Request request, Map<String, String> headers) {
         RequestOptions options = new RequestOptions()
                 .setMethod(request.method())
                 .setSsl(request.secure())
@@ -106,17 +104,9 @@ final class Connections implements AutoCloseable {
                         .compose(http -> (request.method().equals(HttpMethod.PUT) ? http.send(body) : http.send())
                                 .compose(this::receive)
                                 .onFailure(_ -> http.connection().close()))
+                        .onComplete(_ -> underWay.decrementAndGet())
                         .onComplete(result::complete, result::completeExceptionally));
-        try {
-            return result.get();
-        } catch (ExecutionException e) {
-            throw new IOException(e.getMessage(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
-        } finally {
-            underWay.decrementAndGet();
-        }
+        return result;
     }
 
     @Override

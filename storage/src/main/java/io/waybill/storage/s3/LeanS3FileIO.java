@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import org.apache.iceberg.io.FileInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,16 @@ public final class LeanS3FileIO extends WholeFileIO {
     public void initialize(Map<String, String> properties) {
         super.initialize(properties);
         client = new S3Client(S3Settings.of(properties), MAX_FILE_BYTES);
+    }
+
+    /**
+     * From now on sends slow reads a second time, and slow writes of some files, unless {@code s3.hedge} is false.
+     *
+     * @param isWrittenOnce whether a location never holds other bytes than its first, and can do no harm by outlasting a
+     *     deletion. The write that loses may arrive after any later request.
+     */
+    public void hedge(Predicate<String> isWrittenOnce) {
+        client().hedge(isWrittenOnce);
     }
 
     @Override

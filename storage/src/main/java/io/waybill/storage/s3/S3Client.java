@@ -2,6 +2,7 @@ package io.waybill.storage.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.DateFormatter;
 import io.vertx.core.http.HttpMethod;
@@ -17,11 +18,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Signs, sends and retries. Every request that it makes is safe to repeat. */
+/** Signs, sends, hedges and retries. Every request that it makes is safe to repeat. */
 final class S3Client implements AutoCloseable {
     static final int PAST_THE_END = 416;
 
@@ -30,15 +35,34 @@ final class S3Client implements AutoCloseable {
     private static final Set<String> PASSING_ERRORS = Set.of("RequestTimeout", "OperationAborted");
     private static final Duration MAX_SKEW = Duration.ofMinutes(4);
 
+    /** A larger transfer is slow for its size and not by luck, and its loser would hold memory that nobody counts. */
+    private static final int MAX_HEDGED_BYTES = 256 << 10;
+
     private final S3Settings settings;
     private final Signer signer;
     private final Connections connections;
+    private final Hedger hedger = new Hedger(Ticker.systemTicker());
     private volatile Duration clockError = Duration.ZERO;
+
+    /** Null while nothing is hedged. */
+    private volatile @Nullable Predicate<String> isWrittenOnce;
+
+    /** How the tries of a request are sent. */
+    private interface Sender {
+        Sender ONCE = call -> call.send().get();
+
+        CompletableFuture<Response> send(Hedger.Call call) throws InterruptedException;
+    }
 
     S3Client(S3Settings settings, long maxBodyBytes) {
         this.settings = settings;
         signer = new Signer(settings.credentials(), settings.region());
         connections = new Connections(settings, maxBodyBytes);
+    }
+
+    /** See {@link LeanS3FileIO#hedge}. */
+    void hedge(Predicate<String> isWrittenOnce) {
+        this.isWrittenOnce = settings.hedge() ? isWrittenOnce : null;
     }
 
     List<URI> endpoints() {
@@ -48,14 +72,16 @@ final class S3Client implements AutoCloseable {
     /** Returns a success, or a 404 that says the key is absent, or any 404 to a HEAD. Anything else is an exception. */
     Response call(HttpMethod method, S3Location file, List<byte[]> body) throws IOException {
         Map<String, String> headers = method.equals(HttpMethod.PUT) ? settings.writeHeaders() : Map.of();
-        return send(S3Request.of(method, shardOf(file), settings.pathStyle(), file, Map.of(), headers, body));
+        S3Request request = S3Request.of(method, shardOf(file), settings.pathStyle(), file, Map.of(), headers, body);
+        return send(request, senderOf(method, file, request.length()));
     }
 
     /** The same for a range of a file, with a 416 if it starts past the end, as any range of an empty file does. */
     Response read(S3Location file, long from, int length) throws IOException {
         Map<String, String> range = Map.of("range", "bytes=" + from + "-" + (from + length - 1));
         return send(
-                S3Request.of(HttpMethod.GET, shardOf(file), settings.pathStyle(), file, Map.of(), range, List.of()));
+                S3Request.of(HttpMethod.GET, shardOf(file), settings.pathStyle(), file, Map.of(), range, List.of()),
+                senderOf(HttpMethod.GET, file, length));
     }
 
     ListPage list(URI endpoint, S3Location prefix, String token) throws IOException {
@@ -67,7 +93,7 @@ final class S3Client implements AutoCloseable {
         S3Location bucket = prefix.withKey("");
         S3Request request =
                 S3Request.of(HttpMethod.GET, endpoint, settings.pathStyle(), bucket, parameters, Map.of(), List.of());
-        return ListPage.parse(send(request).body(), bucket);
+        return ListPage.parse(send(request, Sender.ONCE).body(), bucket);
     }
 
     @Override
@@ -80,32 +106,44 @@ final class S3Client implements AutoCloseable {
         return shards.get(Hashing.consistentHash(file.key().hashCode(), shards.size()));
     }
 
+    private Sender senderOf(HttpMethod method, S3Location file, long bytes) {
+        Predicate<String> mayHedgeWrite = isWrittenOnce;
+        if (method.equals(HttpMethod.DELETE)) {
+            return call -> {
+                hedger.awaitLosers(file);
+                return Sender.ONCE.send(call);
+            };
+        } else if (mayHedgeWrite == null || bytes > MAX_HEDGED_BYTES) {
+            return Sender.ONCE;
+        } else if (method.equals(HttpMethod.PUT)) {
+            return mayHedgeWrite.test(file.toString()) ? call -> hedger.write(file, bytes, call) : Sender.ONCE;
+        }
+        return hedger::read;
+    }
+
     /**
      * A deletion that may yet reach storage is not sent again: its caller must know, or it could take a later file. One
      * of which every try was refused fails with an {@link AccessDeniedException}.
      */
-    private Response send(S3Request request) throws IOException {
+    private Response send(S3Request request, Sender sender) throws IOException {
         boolean isDeletion = request.method().equals(HttpMethod.DELETE);
         boolean isDeniedDeletion = isDeletion;
         for (int attempt = 0; ; attempt++) {
             Instant signedAt = Instant.now().plus(clockError);
             Response response;
             try {
-                response = connections.send(request, signer.sign(request, signedAt));
+                response = exchange(request, signer.sign(request, signedAt), sender);
             } catch (IOException e) {
                 backOff(
                         isDeletion ? settings.retries() : attempt,
                         new IOException("%s did not answer: %s".formatted(request.endpoint(), e.getMessage()), e));
                 continue;
             }
-            if (isSuccess(request, response)) {
+            if (isAnswer(request, response)) {
                 return response;
             }
             Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
             String code = error.find() ? error.group(1) : "";
-            if (findsNothing(request.method(), response.status(), code)) {
-                return response;
-            }
             String detail = code.isEmpty() || error.group(2) == null ? code : code + ": " + error.group(2);
             String message = "%s answered %d %s".formatted(request.endpoint(), response.status(), detail);
             isDeniedDeletion &= StorageReplies.isDenial(response.status());
@@ -120,6 +158,32 @@ final class S3Client implements AutoCloseable {
             }
             backOff(attempt, failure);
         }
+    }
+
+    private Response exchange(S3Request request, Map<String, String> headers, Sender sender) throws IOException {
+        Hedger.Call call = new Hedger.Call(
+                () -> connections.send(request, headers).thenApply(this::noteSlowDown),
+                response -> isAnswer(request, response));
+        try {
+            return sender.send(call).get();
+        } catch (ExecutionException e) {
+            throw new IOException(e.getMessage(), e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    /** It goes by the status, since the reply to a HEAD has no body in which to say SlowDown. */
+    private Response noteSlowDown(Response response) {
+        if (response.status() == 503 || response.status() == 429) {
+            hedger.noteSlowDown();
+        }
+        return response;
+    }
+
+    private static boolean isAnswer(S3Request request, Response response) {
+        return isSuccess(request, response) || findsNothing(request.method(), response);
     }
 
     /** A gateway's error page can come with 200 too. A listing is parsed. */
@@ -138,10 +202,12 @@ final class S3Client implements AutoCloseable {
                 || !request.query().isEmpty();
     }
 
-    private static boolean findsNothing(HttpMethod method, int status, String code) {
-        return status == 404
+    private static boolean findsNothing(HttpMethod method, Response response) {
+        Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
+        String code = error.find() ? error.group(1) : "";
+        return response.status() == 404
                 ? method.equals(HttpMethod.HEAD) || (code.equals("NoSuchKey") && !method.equals(HttpMethod.PUT))
-                : status == PAST_THE_END && code.equals("InvalidRange");
+                : response.status() == PAST_THE_END && code.equals("InvalidRange");
     }
 
     /**

@@ -30,7 +30,8 @@ record S3Settings(
         int minWaitMs,
         int maxWaitMs,
         int timeoutMs,
-        int maxConnections) {
+        int maxConnections,
+        boolean hedge) {
 
     private static final Set<String> KNOWN = Set.of(
             "client.region",
@@ -49,7 +50,8 @@ record S3Settings(
             "s3.retry.min-wait-ms",
             "s3.retry.max-wait-ms",
             "s3.timeout-ms",
-            "s3.max-connections");
+            "s3.max-connections",
+            "s3.hedge");
     private static final Map<String, String> ENCRYPTIONS =
             Map.of("s3", "AES256", "kms", "aws:kms", "dsse-kms", "aws:kms:dsse");
 
@@ -59,7 +61,7 @@ record S3Settings(
         String region = named == null ? regionFromEnvironment() : named;
         return new S3Settings(
                 endpoints(properties, region),
-                flag(properties, "s3.path-style-access"),
+                flag(properties, "s3.path-style-access", false),
                 region,
                 credentials(properties),
                 writeHeaders(properties),
@@ -67,7 +69,8 @@ record S3Settings(
                 number(properties, "s3.retry.min-wait-ms", 20, 1),
                 number(properties, "s3.retry.max-wait-ms", 1000, 1),
                 number(properties, "s3.timeout-ms", 5000, 1),
-                number(properties, "s3.max-connections", 2048, 1));
+                number(properties, "s3.max-connections", 2048, 1),
+                flag(properties, "s3.hedge", true));
     }
 
     /** Ignoring a property could write files unencrypted, or as the wrong principal. */
@@ -144,8 +147,8 @@ record S3Settings(
         return Map.copyOf(headers);
     }
 
-    private static boolean flag(Map<String, String> properties, String name) {
-        String value = properties.getOrDefault(name, "false").strip();
+    private static boolean flag(Map<String, String> properties, String name, boolean absent) {
+        String value = properties.getOrDefault(name, Boolean.toString(absent)).strip();
         if (!value.matches("(?i)true|false")) {
             throw new IllegalArgumentException(name + " must be true or false");
         }

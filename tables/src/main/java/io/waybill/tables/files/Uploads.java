@@ -8,16 +8,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The files that one commit is writing. They are awaited before it is proposed, and deleted if it never lands. */
 public final class Uploads {
+    /** The names of the catalog's manifests, lists and metadata files, which have a random part. */
+    private static final Pattern WRITTEN_ONCE =
+            Pattern.compile("wb-[a-z]+-\\p{XDigit}{24}\\.avro|\\d+-[\\p{XDigit}-]{36}(\\.gz)?\\.metadata\\.json");
+
     private final Warehouse warehouse;
     private final Map<String, CompletableFuture<Void>> writes = Collections.synchronizedMap(new LinkedHashMap<>());
     private final List<CompletableFuture<Void>> checks = new ArrayList<>();
 
     public Uploads(Warehouse warehouse) {
         this.warehouse = warehouse;
+    }
+
+    /**
+     * Whether a file that a node writes has a name that it never writes again. A late copy of such a write can at worst
+     * bring back a deleted file that nothing names.
+     */
+    public static boolean isWrittenOnce(String location) {
+        return WRITTEN_ONCE
+                .matcher(location.substring(location.lastIndexOf('/') + 1))
+                .matches();
     }
 
     public void put(String location, Supplier<byte[]> content) {

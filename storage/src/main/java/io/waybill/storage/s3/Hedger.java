@@ -1,0 +1,112 @@
+package io.waybill.storage.s3;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.base.Ticker;
+import io.waybill.storage.s3.Connections.Response;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Sends a slow request a second time, when its {@link HedgePolicy} allows, and takes the first good answer. It runs on
+ * the caller's thread. The loser is left to finish, since ending it would cost its connection and might not stop it.
+ *
+ * <p>So a losing write can reach storage after its call has returned. Only a file that never has other bytes may be
+ * written here, and a deletion must first {@linkplain #awaitLosers wait for the losers}, which would bring it back.
+ */
+final class Hedger {
+    private final Ticker clock;
+
+    // Apart, because a write takes longer than a read.
+    private final HedgePolicy reads;
+    private final HedgePolicy writes;
+
+    /** By file, the end of the writes that were sent twice and of which a try is still under way. */
+    private final Map<S3Location, CompletableFuture<Void>> racingWrites = new ConcurrentHashMap<>();
+
+    /** @param isAnswer tells storage's answer, which may be that there is no such file, from an error */
+    record Call(Supplier<CompletableFuture<Response>> send, Predicate<Response> isAnswer) {}
+
+    Hedger(Ticker clock) {
+        this.clock = clock;
+        this.reads = new HedgePolicy(clock);
+        this.writes = new HedgePolicy(clock);
+    }
+
+    /** Returns the first try that got an answer, or else the first try, once all have failed. */
+    CompletableFuture<Response> read(Call call) throws InterruptedException {
+        return race(reads, 0, call, _ -> {});
+    }
+
+    /** The same for an upload of so many bytes. */
+    CompletableFuture<Response> write(S3Location file, long bytes, Call call) throws InterruptedException {
+        return race(writes, bytes, call, both -> {
+            CompletableFuture<Void> all = racingWrites.merge(file, both, CompletableFuture::allOf);
+            var _ = all.thenRun(() -> racingWrites.remove(file, all));
+        });
+    }
+
+    /** Each of them ends at its timeout, at the latest. */
+    void awaitLosers(S3Location file) throws InterruptedException {
+        CompletableFuture<Void> losers = racingWrites.get(file);
+        if (losers != null) {
+            var _ = endsWithin(losers, Long.MAX_VALUE);
+        }
+    }
+
+    void noteSlowDown() {
+        reads.noteSlowDown();
+        writes.noteSlowDown();
+    }
+
+    /** @param onHedge is given the end of both tries, which never fails */
+    private CompletableFuture<Response> race(
+            HedgePolicy policy, long bytes, Call call, Consumer<CompletableFuture<Void>> onHedge)
+            throws InterruptedException {
+        long start = clock.read();
+        long delayNanos = policy.begin(bytes).toNanos();
+        CompletableFuture<Response> first = call.send.get();
+        CompletableFuture<Response> winner = first;
+        if (!endsWithin(first, delayNanos) && policy.trySpend(bytes)) {
+            CompletableFuture<Response> second = call.send.get();
+            CompletableFuture<Void> both =
+                    CompletableFuture.allOf(first, second).exceptionally(_ -> null);
+            onHedge.accept(both);
+            var _ = endsWithin(CompletableFuture.anyOf(first, second), Long.MAX_VALUE);
+            if (!isAnswered(first, call) && !isAnswered(second, call)) {
+                var _ = endsWithin(both, Long.MAX_VALUE);
+            }
+            boolean secondWon = !isAnswered(first, call) && isAnswered(second, call);
+            policy.noteRace(secondWon);
+            winner = secondWon ? second : first;
+        }
+        var _ = endsWithin(winner, Long.MAX_VALUE);
+        // A failure says nothing of how long an answer takes.
+        if (isAnswered(winner, call)) {
+            policy.noteAnswer(clock.read() - start);
+        }
+        return winner;
+    }
+
+    private static boolean isAnswered(CompletableFuture<Response> attempt, Call call) {
+        return attempt.state() == Future.State.SUCCESS && call.isAnswer.test(attempt.resultNow());
+    }
+
+    private static boolean endsWithin(CompletableFuture<?> work, long nanos) throws InterruptedException {
+        try {
+            var _ = work.get(nanos, NANOSECONDS);
+            return true;
+        } catch (ExecutionException _) {
+            return true;
+        } catch (TimeoutException _) {
+            return false;
+        }
+    }
+}
