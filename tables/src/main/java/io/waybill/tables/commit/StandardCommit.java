@@ -135,7 +135,7 @@ public final class StandardCommit implements Change {
         parents.fetchDuring(likelyBase.lineage(), head, () -> {
             for (SentSnapshot snapshot : sent.values()) {
                 if (snapshot.sent().keyId() == null) {
-                    snapshot.prepare(likelyBase.lineage(), parentInRequest(snapshot));
+                    snapshot.prepare(likelyBase, parentInRequest(snapshot));
                 }
             }
             statisticsExist.get();

@@ -59,6 +59,9 @@ public final class Warehouse {
     private final Semaphore roomForSmallFiles = new Semaphore(WRITING_KILOBYTES, true);
     private final Semaphore roomForLargeFiles = new Semaphore(WRITING_KILOBYTES, true);
 
+    // Not from a request's reservation, or a wrong guess could get the request refused.
+    private final Semaphore roomForPrefetches = new Semaphore(WRITING_KILOBYTES / 2);
+
     private record Write(long number, CompletableFuture<Void> done) {}
 
     public Warehouse(
@@ -257,6 +260,15 @@ public final class Warehouse {
         } catch (IOException e) {
             throw new StorageException(location, e);
         }
+    }
+
+    /** Begins to read the first bytes of a file that may be wanted. Null if the node has no room for them. */
+    public @Nullable Prefetch prefetch(String location, int length) {
+        // The FileIO has a copy too.
+        int kilobytes = 2 * Math.ceilDiv(length, 1024);
+        return roomForPrefetches.tryAcquire(kilobytes)
+                ? new Prefetch(parallel, () -> readStart(location, length), () -> roomForPrefetches.release(kilobytes))
+                : null;
     }
 
     /** When storage fails, the stream throws {@link StorageException}, which no reader takes for a damaged file. */

@@ -48,7 +48,9 @@ import org.jspecify.annotations.Nullable;
 public final class AvroFile {
     private static final int MAX_CACHED_SCHEMA_BYTES = 4 << 20;
 
-    private static final int FETCHED_BYTES = 256 << 10;
+    /** How much of a file is read before its size is known. */
+    public static final int FETCHED_BYTES = 256 << 10;
+
     private static final int MAX_UNPACKED_BYTES = 32 << 10;
     /** A column's statistic takes four bytes in a file, and about seventy in a map. */
     static final int HEAP_BYTES_PER_BYTE = 16;
@@ -124,7 +126,11 @@ public final class AvroFile {
 
     /** Reads the start of a file, which is usually all of it. A larger one is read from storage in each pass. */
     public static AvroFile fetch(String location, Warehouse warehouse) {
-        byte[] start = warehouse.readStart(location, FETCHED_BYTES);
+        return startingWith(warehouse.readStart(location, FETCHED_BYTES), location, warehouse);
+    }
+
+    /** The same if its first {@link #FETCHED_BYTES} have been read. */
+    public static AvroFile startingWith(byte[] start, String location, Warehouse warehouse) {
         boolean whole = start.length < FETCHED_BYTES;
         // A commit may hold thousands of files, so the collector is free to take these bytes back.
         SoftReference<byte[]> fetched = new SoftReference<>(whole ? start : null);

@@ -19,6 +19,7 @@ public final class SentFiles {
     private final Manifests manifests;
     private final Map<Manifest, Contents> read = new ConcurrentHashMap<>();
 
+    private final GuessedManifests guesses;
     private final boolean areTransient;
 
     /**
@@ -33,7 +34,12 @@ public final class SentFiles {
 
     SentFiles(Manifests manifests, boolean areTransient) {
         this.manifests = manifests;
+        this.guesses = new GuessedManifests(manifests);
         this.areTransient = areTransient;
+    }
+
+    GuessedManifests guesses() {
+        return guesses;
     }
 
     boolean areTransient() {
@@ -62,7 +68,7 @@ public final class SentFiles {
     private Contents read(Manifest manifest) {
         Contents contents = read.get(manifest);
         if (contents == null) {
-            AvroFile file = manifests.fetch(manifest.path());
+            AvroFile file = guesses.fetch(manifest.path());
             List<FileEntry> entries = FileEntry.readAll(manifest, file);
             contents = new Contents(
                     manifest.measured(entries, file.stored().length()),

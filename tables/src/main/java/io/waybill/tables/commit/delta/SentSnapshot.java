@@ -95,7 +95,11 @@ public final class SentSnapshot {
     }
 
     /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
-    public void prepare(Lineage table, @Nullable SentSnapshot parentInRequest) {
+    public void prepare(Draft likelyBase, @Nullable SentSnapshot parentInRequest) {
+        files.guesses().during(sent, likelyBase, () -> prepare(likelyBase.lineage(), parentInRequest));
+    }
+
+    private void prepare(Lineage table, @Nullable SentSnapshot parentInRequest) {
         if (!isGone()) {
             Long parentId = parentInRequest == null && !expiry.hasStruck(table) ? sent.parentId() : null;
             manifests.parents().fetchDuring(table, parentId, list::get);
