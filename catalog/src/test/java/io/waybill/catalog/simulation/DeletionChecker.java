@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import static io.waybill.catalog.simulation.ReplyChecker.DAY_MILLIS;
 
+import io.waybill.tables.files.Uploads;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.IdentityHashMap;
@@ -44,7 +45,7 @@ final class DeletionChecker {
             return;
         }
         world.scheduler.trace("delete " + location);
-        world.coverage.add(location.contains("/client-") ? "client's file deleted" : "catalog's file deleted");
+        world.coverage.add(Uploads.isWrittenOnce(location) ? "catalog's file deleted" : "client's file deleted");
         List<Version> undroppable = truth.now().drops().stream()
                 .filter(drop -> world.scheduler.millis() - drop.atMillis() < DAY_MILLIS)
                 .map(Truth.Drop::table)

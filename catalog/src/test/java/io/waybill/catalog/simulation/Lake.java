@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -87,6 +88,10 @@ final class Lake {
     }
 
     /** A name for a file that a client writes in one of a table's folders. */
+    UUID newUuid() {
+        return new UUID(0, ++serial);
+    }
+
     String newLocation(Version table, String folder, String suffix) {
         return "%s/%s/client-%d%s".formatted(table.metadata().location(), folder, ++serial, suffix);
     }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -21,6 +22,7 @@ final class StockSnapshot {
     private final Plan plan;
     private final Long parentId;
     private final long sequence;
+    private final UUID commit;
     private final String list;
     private final List<String> written = new ArrayList<>();
 
@@ -30,6 +32,7 @@ final class StockSnapshot {
         this.lake = world.lake;
         this.base = base;
         this.plan = plan;
+        this.commit = lake.newUuid();
         Snapshot head = plan.parentOn(base);
         List<ManifestFile> manifests = new ArrayList<>();
         if (previous != null) {
@@ -42,7 +45,7 @@ final class StockSnapshot {
         Set<String> obsolete = plan.isAppend() ? Set.of() : obsoleteDeletes(manifests);
         rewrite(manifests, ManifestContent.DATA, Set.copyOf(plan.removed));
         rewrite(manifests, ManifestContent.DELETES, obsolete);
-        list = newFile("-list.avro");
+        list = newFile("snap-%d-1-%s.avro".formatted(plan.snapshotId, commit));
         lake.files.writeList(list, plan.snapshotId, parentId, sequence, manifests);
         lake.readList(list); // A client may remember the entries of a list that never lands.
     }
@@ -124,7 +127,7 @@ final class StockSnapshot {
         if (sources.isEmpty() && (isData ? data : deletes).isEmpty()) {
             return;
         }
-        String location = newFile("-manifest.avro");
+        String location = newFile("%s-m%d.avro".formatted(commit, written.size()));
         manifests.removeAll(sources);
         manifests.addFirst(
                 isData
@@ -136,8 +139,9 @@ final class StockSnapshot {
         return plan.added.stream().filter(kind::isInstance).map(kind::cast).toList();
     }
 
-    private String newFile(String suffix) {
-        written.add(lake.newLocation(base, "metadata", suffix));
+    /** The names are the library's, so that the catalog guesses at the manifests. */
+    private String newFile(String name) {
+        written.add(base.metadata().location() + "/metadata/" + name);
         return written.getLast();
     }
 }
