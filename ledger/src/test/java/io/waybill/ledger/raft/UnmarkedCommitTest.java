@@ -140,6 +140,26 @@ class UnmarkedCommitTest extends ForgetfulDisks {
                 .withMessageContaining("does not wait");
     }
 
+    /** That voter cannot read its marks. The second voter must then take its floor from the trusted one alone. */
+    @Test
+    void theOperatorCanTrustADiskThatWaitsForALongerLogWhoseVoterCannotLead() throws IOException {
+        commitUnmarked(3);
+        losePower();
+        cluster.marks.beforeRead = name -> checkState(!name.contains("/n3"));
+        cluster.start("n3");
+        // These now stand for intact disks, which the last entry of n3 never reached.
+        rollBackAndStart(List.of("n1", "n2"));
+        await().until(() -> Connection.guardOf(cluster.node("n1")).mayFollow()
+                && Connection.guardOf(cluster.node("n2")).mayFollow());
+        assertNoLeader();
+        assertThat(problemOf("n1")).contains("waybill cluster trust-disk", "the longer log of", "n3");
+
+        cluster.node("n1").trustDisk();
+
+        await().until(() -> cluster.node("n2").status().ready());
+        cluster.write("n1", "later");
+    }
+
     @Test
     void twoOfThreeResumeAloneAfterACleanStop() {
         cluster = new TestCluster(root, 3).startAll().awaitVouching();

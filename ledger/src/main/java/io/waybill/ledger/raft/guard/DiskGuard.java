@@ -36,6 +36,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class DiskGuard {
     private static final Logger LOG = LoggerFactory.getLogger(DiskGuard.class);
+    private static final String UNCLOSED =
+            "It stopped while commits needed no marks, so only another voter can show that its disk has them all.";
+    private static final String WAY_OUT = "`waybill cluster trust-disk --help`";
 
     private final RaftConfig config;
     private final DataDirectory directory;
@@ -48,6 +51,7 @@ public final class DiskGuard {
     private volatile String doubt = "It is starting";
     private volatile List<Member> voters;
     private volatile boolean lacksOnlyAClosing;
+    private volatile boolean hasWitness;
     private volatile boolean excused;
     private Survey previous = new Survey(Map.of());
 
@@ -100,7 +104,7 @@ public final class DiskGuard {
     /** The operator's word that this disk did not go back, for a node that waits only because its note is unclosed. */
     public void excuse() {
         checkArgument(
-                !mayFollow(),
+                !trusted && !hasWitness,
                 "Node %s does not wait for the other voters",
                 config.self().id());
         checkArgument(
@@ -171,13 +175,27 @@ public final class DiskGuard {
                     && answer.witness()
                     && (engine.roster().voters().contains(voter) || !reaches(own, answer.lastEntry()));
         });
-        if (witnessed || isLeaderAmong(answers, own) || survey.repeats(previous, others)) {
-            admit(latest(answers.stream(), Profile::lastEntry, null), answers);
+        hasWitness = witnessed || isLeaderAmong(answers, own);
+        if (hasWitness) {
+            // The others' logs are a precaution. One whose voter cannot read its marks is left out, since it may never
+            // lead.
+            Stream<Profile> able =
+                    answers.stream().filter(answer -> answer.memory() != Memory.UNKNOWN || answer.termLed() > 0);
+            admit(latest(able, Profile::lastEntry, null), answers, catchingUp());
+        } else if (survey.repeats(previous, others)) {
+            List<String> ahead = others.stream()
+                    .filter(voter ->
+                            !reaches(own, survey.of(List.of(voter)).getFirst().lastEntry()))
+                    .map(Member::id)
+                    .toList();
+            String reason = ahead.isEmpty()
+                    ? catchingUp()
+                    : UNCLOSED + " If that voter cannot serve, see " + WAY_OUT + ". It waits for the longer log of "
+                            + ahead;
+            admit(latest(answers.stream(), Profile::lastEntry, null), answers, reason);
         } else if (answers.size() < others.size()) {
-            doubt(
-                    ("It stopped while commits needed no marks, so only another voter can show that its disk has them all."
-                                    + " If none will return, see `waybill cluster trust-disk --help`. It waits to compare logs with %s")
-                            .formatted(survey.silent(others)));
+            doubt(UNCLOSED + " If none will return, see " + WAY_OUT + ". It waits to compare logs with "
+                    + survey.silent(others));
         }
     }
 
@@ -192,7 +210,7 @@ public final class DiskGuard {
         // Without the leader, an entry could reach one that has answered, and then leave one that has yet to.
         boolean settled = isLeaderAmong(witnesses, mark) || survey.repeats(previous, others);
         if (witnesses.stream().filter(Profile::trusted).count() >= needed && settled) {
-            admit(Comparators.max(longest, mark), witnesses);
+            admit(Comparators.max(longest, mark), witnesses, catchingUp());
         } else if (!allAnswered) {
             doubt("Its disk is %s, so it waits to compare logs with %s".formatted(condition(), survey.silent(others)));
         } else if (stored == null) {
@@ -207,7 +225,7 @@ public final class DiskGuard {
         } else if (count(Memory.WHOLE, witnesses) < (empty ? witnesses.size() + 1 : needed)) {
             doubt("Its disk is %s, and it waits for the others to read their marks".formatted(condition()));
         } else if (settled) {
-            admit(Comparators.max(longest, mark), witnesses);
+            admit(Comparators.max(longest, mark), witnesses, catchingUp());
         }
     }
 
@@ -228,14 +246,14 @@ public final class DiskGuard {
     }
 
     /** Any floor is high enough, so the lowest counts: a higher one may rest on entries that are never committed. */
-    private synchronized void admit(LogId longest, List<Profile> witnesses) {
+    private synchronized void admit(LogId longest, List<Profile> witnesses, String reason) {
         LogId known = floor;
         if (known == null) {
             engine.assumeVoters(voters);
             engine.spendVote(Math.max(latestTerm(witnesses), engine.lastEntry().getTerm()));
             engine.giveUpOnLeader();
-            doubt("Its disk is %s, and it is catching up".formatted(condition()));
         }
+        explain(reason);
         floor = known == null ? longest : Comparators.min(known, longest);
         if (mayElect(engine.lastEntry())) {
             engine.allowCandidacy();
@@ -251,6 +269,10 @@ public final class DiskGuard {
         trusted = true;
     }
 
+    private String catchingUp() {
+        return "Its disk is %s, and it is catching up".formatted(condition());
+    }
+
     private String condition() {
         if (directory.isSealed()) {
             return "unconfirmed by storage";
@@ -259,7 +281,13 @@ public final class DiskGuard {
     }
 
     public void doubt(String reason) {
-        if (!reason.equals(doubt) && floor == null) {
+        if (floor == null) {
+            explain(reason);
+        }
+    }
+
+    private void explain(String reason) {
+        if (!reason.equals(doubt)) {
             LOG.info("Node {} does not serve yet. {}", config.self().id(), reason);
             doubt = reason;
         }
