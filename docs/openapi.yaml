@@ -8,7 +8,8 @@ info:
 
     The standard endpoints that change something take the headers `Idempotency-Key` and `Waybill-Rebase`, and answer
     with `Waybill-Snapshot-Id`, `Waybill-Replayed` and the 422 described here. A reply that another node made names
-    that node in `Waybill-Owner`.
+    that node in `Waybill-Owner`. A standard commit, and each table's change in a transaction, may have the field
+    `waybill-checks`, which is described here as `Checks`.
 
     Any request can get 413 past a limit, and 429 while the node is full. On a secured cluster, any can get 403 without a
     grant. Without a valid token a read gets 401, and a change gets 419: log in, and send it again with the same key.
@@ -335,6 +336,31 @@ components:
           schema: { $ref: '#/components/schemas/Error' }
 
   schemas:
+    Checks:
+      type: object
+      additionalProperties: false
+      required: [kind]
+      description: |
+        What the writer of a commit's only snapshot asked Iceberg to validate. The catalog runs it on the snapshots after the
+        asserted one, and lands the commit on the head. A conflict is a 400 whose message begins with `Validation failed:`,
+        and a doubt is a 409. A field that the kind does not take is a 400.
+      properties:
+        kind: { enum: [row-delta, overwrite, replace-partitions, delete] }
+        validate:
+          type: array
+          description: Not for a delete. `deleted-files` is a row delta's `validateDeletedFiles`.
+          items: { enum: [no-conflicting-data, no-conflicting-deletes, deleted-files] }
+        conflict-filter: { description: "Iceberg's Expression for the rows that a row delta or an overwrite read. By default its row filter, or else all rows." }
+        row-filter: { description: "Iceberg's Expression for the rows that an overwrite or a delete removes." }
+        case-sensitive: { type: boolean, default: true, description: How the filters name columns. Not for `replace-partitions`. }
+        removed-data-file-count:
+          type: integer
+          minimum: 0
+          description: How many data files the writer named for removal. Not with `row-filter`, nor for `replace-partitions`.
+        referenced-data-files:
+          type: array
+          description: The data files that a row delta requires to exist.
+          items: { type: string }
     Append:
       type: object
       additionalProperties: false

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.client.transport.Answer;
 import io.waybill.client.transport.Call;
 import io.waybill.client.transport.Sender;
+import io.waybill.protocol.Checks;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
@@ -19,6 +20,7 @@ import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.rest.ErrorHandlers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -433,6 +435,9 @@ public final class Commit {
         }
         if (answer.is(Problem.CANNOT_TELL)) {
             throw new CannotTellException(message);
+        }
+        if (answer.is(Problem.BAD_REQUEST) && message.startsWith(Checks.FAILED)) {
+            throw new ValidationException("%s", message.substring(Checks.FAILED.length()));
         }
         try {
             answer.orThrow(ErrorHandlers.tableCommitHandler());

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataUpdate;
@@ -39,16 +38,20 @@ record Operations(
         boolean commit(TableMetadata base, TableMetadata metadata);
     }
 
+    /** Says in a request whether, and after which checks, the catalog may move it to a newer head. */
+    interface RebaseTerms {
+        RebaseTerms STRICT = (call, base) -> call.rebasing(false);
+
+        Call addTo(Call call, TableMetadata base);
+    }
+
     /** For an update that is run under its commit already. */
-    static Operations of(RemoteTable table, Commit commit, BooleanSupplier rebase, View view) {
-        return of(
-                table,
-                view,
-                (base, next) -> send(table, commit, change(table, view, base, next), rebase.getAsBoolean()));
+    static Operations of(RemoteTable table, Commit commit, RebaseTerms terms, View view) {
+        return of(table, view, (base, next) -> send(table, commit, change(table, view, base, next), base, terms));
     }
 
     static Operations strict(RemoteTable table, Commit commit, View view) {
-        return of(table, commit, () -> false, view);
+        return of(table, commit, RebaseTerms.STRICT, view);
     }
 
     /**
@@ -59,7 +62,8 @@ record Operations(
     static Operations direct(RemoteTable table, @Nullable Commit given, View view) {
         return of(table, view, (base, next) -> {
             UpdateTableRequest change = change(table, view, base, next);
-            boolean sent = table.requests.run(given, List.of(change), commit -> send(table, commit, change, false));
+            boolean sent = table.requests.run(
+                    given, List.of(change), commit -> send(table, commit, change, base, RebaseTerms.STRICT));
             table.changed();
             return sent;
         });
@@ -130,7 +134,8 @@ record Operations(
         return UpdateTableRequest.create(table.name, requirements, updates);
     }
 
-    private static boolean send(RemoteTable table, Commit commit, UpdateTableRequest change, boolean rebase) {
+    private static boolean send(
+            RemoteTable table, Commit commit, UpdateTableRequest change, TableMetadata base, RebaseTerms terms) {
         List<Long> added = snapshotsAddedBy(List.of(change));
         commit.requireRoomForWriter(added);
         // A transaction's answer has no body, so the catalog neither writes a metadata file nor sends the history back.
@@ -138,7 +143,8 @@ record Operations(
         Call call = added.isEmpty()
                 ? Call.post(table.paths.table(table.name), UpdateTableRequestParser.toJson(change), table.name)
                 : transaction(table.paths, commit, List.of(change));
-        boolean answered = commit.send(table.sender, call.rebasing(rebase), answer -> Outcome.ofHeaders(answer, added));
+        boolean answered =
+                commit.send(table.sender, terms.addTo(call, base), answer -> Outcome.ofHeaders(answer, added));
         table.changed();
         return answered && (added.isEmpty() || added.contains(commit.receipt().snapshotId()));
     }

@@ -1,5 +1,8 @@
 package io.waybill.client;
 
+import static java.util.Objects.requireNonNull;
+
+import io.waybill.client.transport.Call;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -7,6 +10,7 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,8 @@ final class StandardUpdate implements Intercepted.Interceptor {
     private final Intent intent;
     private final Step noted;
     private final OwnDeletionVectors vectors = new OwnDeletionVectors();
+    private final UpdateChecks checks;
+    private @Nullable OwnersValidation validation;
     private @Nullable RowDelta rowDelta;
     private boolean rebase;
 
@@ -49,6 +55,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
         this.view = new UpdateView(table, commit::hasLanded);
         this.intent = intent;
         this.noted = intent.add(type, commit);
+        this.checks = new UpdateChecks(type);
         this.rebase = type == AppendFiles.class || type == RewriteFiles.class;
     }
 
@@ -56,7 +63,9 @@ final class StandardUpdate implements Intercepted.Interceptor {
             Class<T> type, RemoteTable table, Commit commit, Function<TableOperations, T> factory) {
         Intent intent = Intent.ofUpdate(table);
         var watcher = commit.step(table.sender, intent, () -> new StandardUpdate(type, table, commit, intent));
-        T update = factory.apply(Operations.of(table, commit, () -> watcher.rebase, watcher.view));
+        T update = factory.apply(Operations.of(table, commit, watcher::withTerms, watcher.view));
+        watcher.validation = new OwnersValidation(
+                update, watcher.checks, table.sender.policy().retriesConflicts());
         watcher.rowDelta = update instanceof RowDelta delta ? delta : null;
         update.scanManifestsWith(JoiningExecutor.INSTANCE);
         if (IcebergRelease.writesManifestsWithExecutor()) {
@@ -71,6 +80,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
     @Override
     public @Nullable Object around(String method, Object[] arguments, Supplier<@Nullable Object> proceed) {
         commit.beforeCall(table.sender, intent, method);
+        checks.note(method, arguments);
         view.note(method, arguments);
         rebase &= REBASABLE.contains(method);
         noted.note(method, arguments);
@@ -81,6 +91,8 @@ final class StandardUpdate implements Intercepted.Interceptor {
         if (rowDelta != null && vectors.areAllThatIsValidated()) {
             view.onHead(rowDelta::validateFromSnapshot);
         }
+        OwnersValidation byOwner = requireNonNull(validation);
+        view.leaveHistoryTo(byOwner);
         try {
             // An update tells its table of the change only if it gets to send it.
             if (!commit.run(table.sender, intent, Intercepted.forEffect(proceed))) {
@@ -88,7 +100,13 @@ final class StandardUpdate implements Intercepted.Interceptor {
             }
             return null;
         } finally {
+            byOwner.endTry();
             view.done();
         }
+    }
+
+    /** The header of a commit with checks says "false", since that is all that a node of an earlier release goes by. */
+    private Call withTerms(Call call, TableMetadata base) {
+        return requireNonNull(validation).describe(call, base).rebasing(rebase);
     }
 }

@@ -30,6 +30,10 @@ final class UpdateView implements View {
     private Version version;
     private boolean isPartial;
     private @Nullable LongConsumer onHead;
+    private @Nullable OwnersValidation byOwner;
+
+    /** The head on which a try was built without a look at history. */
+    private @Nullable Long skippedTo;
 
     UpdateView(RemoteTable table, BooleanSupplier hasLanded) {
         this.hasLanded = hasLanded;
@@ -56,6 +60,11 @@ final class UpdateView implements View {
         onHead = listener;
     }
 
+    /** The update is being committed, and its first try may need no history. */
+    synchronized void leaveHistoryTo(OwnersValidation validation) {
+        byOwner = validation;
+    }
+
     @Override
     public synchronized TableMetadata current() {
         return isPartial ? version.recentMetadata() : version.metadata();
@@ -63,7 +72,12 @@ final class UpdateView implements View {
 
     @Override
     public synchronized TableMetadata refresh() {
-        Long from = needsAll || !version.isLarge() ? null : fromSnapshotId;
+        if (skipsHistory()) {
+            return current();
+        }
+        // After it has landed, an update looks only for its own snapshot.
+        Long oldest = skippedTo != null && hasLanded.getAsBoolean() ? skippedTo : fromSnapshotId;
+        Long from = needsAll || !version.isLarge() ? null : oldest;
         version = from == null ? table.load(Detail.HISTORY) : table.loadRecent(version, from);
         isPartial = from != null;
         TableMetadata metadata = current();
@@ -76,6 +90,23 @@ final class UpdateView implements View {
             fetchLists(metadata, fromSnapshotId);
         }
         return metadata;
+    }
+
+    /** Loads the head alone, and has the update build on it unchecked, if the table's owner can run its checks. */
+    private boolean skipsHistory() {
+        if (byOwner == null || fromSnapshotId == null || !byOwner.maySkip(version.definition())) {
+            return false;
+        }
+        version = table.load(Detail.HEAD);
+        isPartial = version.isLarge();
+        Specs.requireNoneReplaced(begun, current());
+        SnapshotRef head = version.refs().get(branch);
+        if (head == null || !byOwner.maySkip(version.definition())) {
+            return false;
+        }
+        skippedTo = head.snapshotId();
+        byOwner.skip(fromSnapshotId, head.snapshotId());
+        return true;
     }
 
     /** As in Iceberg, a table shows at least what its update saw, so a rebuild after a conflict does not meet it again. */

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.google.common.collect.Streams;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Decider;
@@ -38,6 +39,7 @@ import io.waybill.tables.commit.compat.LooseJson;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.register.Import;
+import io.waybill.tables.commit.validation.SentChecks;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Territory;
@@ -114,7 +116,7 @@ public final class TableWrites {
     public Decision commitTable(Request request, JsonNode body, Ticket ticket) {
         boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
         UpdateTableRequest update = Refusal.ifInvalid(() -> parseCommit(body));
-        return commit(request, ticket, List.of(standard(request, request.table(), update, aged, true)), aged);
+        return commit(request, ticket, List.of(standard(request, request.table(), update, body, aged, true)), aged);
     }
 
     public Decision commitTransaction(Request request, JsonNode body, Ticket ticket) {
@@ -133,8 +135,10 @@ public final class TableWrites {
         return commit(
                 request,
                 ticket,
-                updates.stream()
-                        .map(update -> standard(request, update.identifier(), update, aged, false))
+                Streams.zip(
+                                updates.stream(),
+                                body.get("table-changes").valueStream(),
+                                (update, json) -> standard(request, update.identifier(), update, json, aged, false))
                         .toList(),
                 aged);
     }
@@ -315,7 +319,12 @@ public final class TableWrites {
     }
 
     private TableChange standard(
-            Request request, TableIdentifier name, UpdateTableRequest update, boolean aged, boolean needsFile) {
+            Request request,
+            TableIdentifier name,
+            UpdateTableRequest update,
+            JsonNode json,
+            boolean aged,
+            boolean needsFile) {
         Boolean header = aged ? Boolean.FALSE : request.caller().rebase();
         Inherited inherited = header == null
                 ? Inherited.current(ledger, name.namespace())
@@ -325,7 +334,8 @@ public final class TableWrites {
         Sender sender = new Sender(
                 request.parameters().getOrDefault("library", ""),
                 request.caller().key() != null);
-        StandardCommit change = new StandardCommit(update, consent, needsFile, sender, snapshots);
+        StandardCommit change =
+                new StandardCommit(update, aged ? null : SentChecks.in(json), consent, needsFile, sender, snapshots);
         return new TableChange(name, change.createsTable() ? Naming.ASSERT_CREATE : Naming.KEEP, change);
     }
 

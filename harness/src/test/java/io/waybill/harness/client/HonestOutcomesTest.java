@@ -414,6 +414,8 @@ class HonestOutcomesTest extends OnACluster {
                 .table(name)
                 .under(commit)
                 .newOverwrite());
+        // A custom validator keeps it strict, so that it loses to the append and has to try again.
+        update.validateWith(_ -> true);
         assertThatThrownBy(update::commit).isInstanceOf(CommitStateUnknownException.class);
         assertThat(client().outcome(commit.key()).kind()).isEqualTo(Outcome.Kind.REFUSED);
 

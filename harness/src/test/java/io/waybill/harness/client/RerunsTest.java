@@ -211,8 +211,10 @@ class RerunsTest extends OnACluster {
             }
             return wire.send(attempt);
         });
-        Runnable update = () ->
-                replaceOld(retrying.table(name).under(commit).newOverwrite()).commit();
+        // A custom validator keeps it strict, so that it loses to the append and has to try again.
+        Runnable update = () -> replaceOld(
+                        retrying.table(name).under(commit).newOverwrite().validateWith(_ -> true))
+                .commit();
 
         assertThatThrownBy(update::run).isInstanceOf(WithdrawnException.class);
         assertThatThrownBy(update::run).isInstanceOf(WithdrawnException.class);

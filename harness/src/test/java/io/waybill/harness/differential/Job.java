@@ -70,7 +70,9 @@ final class Job {
         RETENTION(2),
         EXPIRE(3),
         TRANSACTION(8),
-        REPLACE(1);
+        REPLACE(1),
+        /** Any update whose checks our client sends, with drawn options. Only asked for by name. */
+        CHECKED(0);
 
         private final int weight;
 
@@ -164,6 +166,7 @@ final class Job {
             case MERGE_ON_READ -> onFiles(order.format() == 1 ? this::copyOnWrite : this::mergeOnRead);
             case DELETE -> onFiles(this::delete);
             case OVERWRITE_PARTITIONS -> overwritePartitions();
+            case CHECKED -> onFiles(this::checked);
             case COMPACT -> onFiles(this::compact);
             case REWRITE_MANIFESTS ->
                 read.currentSnapshot() == null
@@ -257,6 +260,88 @@ final class Job {
         }
         write(newRows()).forEach(overwrite::addFile);
         return overwrite;
+    }
+
+    private PendingUpdate<?> checked(List<Scanned> files) {
+        Scanned file = any(files);
+        return switch (random.nextInt(order.format() == 1 ? 4 : 0, 10)) {
+            case 0, 1, 2, 3 -> checkedRowDelta(file);
+            case 4, 5, 6, 7 -> checkedOverwrite(file);
+            case 8 -> checkedPartitions();
+            default ->
+                random.nextBoolean()
+                        ? delete(files)
+                        : onBranch(table().newDelete()).deleteFile(file.file().location());
+        };
+    }
+
+    private RowDelta checkedRowDelta(Scanned file) {
+        Row row = any(file.rows());
+        RowDelta delta = onBranch(table().newRowDelta()).validateFromSnapshot(head().snapshotId());
+        switch (random.nextInt(6)) {
+            case 0 -> delta.addDeletes(rows.deleteByKey(file, row));
+            case 1 -> delta.removeRows(file.file());
+            default -> {
+                delta.addDeletes(rows.deleteByPosition(file, row, order.format() == 3))
+                        .validateDataFilesExist(List.of(file.file().location()));
+                if (order.format() == 3) {
+                    Rows.positionDeletesOf(file).forEach(delta::removeDeletes);
+                }
+            }
+        }
+        maybe(() -> write(List.of(newRow(row.id()))).forEach(delta::addRows));
+        if (random.nextInt(4) > 0) {
+            delta.conflictDetectionFilter(filterOver(file, row));
+        }
+        maybe(delta::validateDeletedFiles);
+        maybe(delta::validateNoConflictingDataFiles);
+        maybe(delta::validateNoConflictingDeleteFiles);
+        return delta;
+    }
+
+    private OverwriteFiles checkedOverwrite(Scanned file) {
+        Row row = any(file.rows());
+        OverwriteFiles overwrite = onBranch(table().newOverwrite()).validateFromSnapshot(head().snapshotId());
+        if (random.nextInt(3) == 0) {
+            overwrite.overwriteByRowFilter(random.nextBoolean() ? idsOf(file) : partOf(row));
+        } else {
+            overwrite.deleteFile(file.file());
+        }
+        write(List.of(newRow(row.id()))).forEach(overwrite::addFile);
+        if (random.nextInt(4) > 0) {
+            overwrite.conflictDetectionFilter(filterOver(file, row));
+        }
+        maybe(overwrite::validateNoConflictingData);
+        maybe(overwrite::validateNoConflictingDeletes);
+        return overwrite;
+    }
+
+    private ReplacePartitions checkedPartitions() {
+        ReplacePartitions overwrite =
+                onBranch(table().newReplacePartitions()).validateFromSnapshot(head().snapshotId());
+        write(newRows().subList(0, 1)).forEach(overwrite::addFile);
+        maybe(overwrite::validateNoConflictingData);
+        maybe(overwrite::validateNoConflictingDeletes);
+        return overwrite;
+    }
+
+    /** One that the row passes, and that either partition values or statistics can tell from others. */
+    private Expression filterOver(Scanned file, Row row) {
+        return any(List.of(
+                idsOf(file),
+                partOf(row),
+                Expressions.and(partOf(row), Expressions.not(Expressions.lessThan("id", row.id()))),
+                Expressions.in("id", row.id(), (order.number() + 1) * 100L)));
+    }
+
+    private static Expression partOf(Row row) {
+        return Expressions.equal("part", Math.floorMod(row.id(), 3));
+    }
+
+    private void maybe(Runnable option) {
+        if (random.nextBoolean()) {
+            option.run();
+        }
     }
 
     private PendingUpdate<?> compact(List<Scanned> files) {

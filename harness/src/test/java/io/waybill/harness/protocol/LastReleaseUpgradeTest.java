@@ -3,20 +3,26 @@ package io.waybill.harness.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import io.waybill.catalog.Lake;
 import io.waybill.cli.LocalService;
 import io.waybill.harness.protocol.Rest.Answer;
+import io.waybill.protocol.Checks;
+import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.Test;
 
 class LastReleaseUpgradeTest extends UpgradeScenario {
@@ -26,6 +32,8 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
 
     private final Multimap<Table, DataFile> rows = ArrayListMultimap.create();
     private final List<Sent> sent = new ArrayList<>();
+    private final Set<Integer> checkedStatuses = new HashSet<>();
+    private int rounds;
 
     private record Sent(String key, String path, String body) {
         /** Resends under the key, as clients do while tables change owners. */
@@ -63,6 +71,9 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
                 node.start().awaitReady();
             }
             tables.forEach(table -> Lake.assertHolds(table, rows.get(table)));
+            assertThat(checkedStatuses)
+                    .as("what old and new owners said to checks")
+                    .containsOnly(200, 400, 409);
         }
         assertWhole();
     }
@@ -89,8 +100,44 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
                     commit(rest, path, Bodies.standard(catalog.loadTable(name), files.subList(1, 2)));
                     rows.putAll(table, files);
                 }
+                int next = rounds++ % TABLES;
+                commitWithChecks(rest, catalog, TableIdentifier.of("db", "mixed" + next), tables.get(next));
             }
         }
+    }
+
+    /** Both pass an append. An old owner ignores their checks, so it must take them for strict commits that have lost. */
+    private void commitWithChecks(Rest rest, RESTCatalog catalog, TableIdentifier name, Table table) {
+        String path = "/v1/namespaces/db/tables/" + name.name();
+        List<DataFile> files = Lake.files(table, 3);
+        Table before = catalog.loadTable(name);
+        long start = before.currentSnapshot().snapshotId();
+        commit(rest, path + "/append", Bodies.append(table, files.subList(0, 1)));
+        rows.put(table, files.get(0));
+
+        // As our client's first try, it is built on the head and asserts the snapshot that it read.
+        ObjectNode conflicting = withChecks(Bodies.standard(catalog.loadTable(name), files.subList(1, 2)));
+        ((ObjectNode) conflicting.get("requirements").findParent("ref")).put("snapshot-id", start);
+        conflicting.withObjectProperty(Checks.FIELD).putArray(Checks.VALIDATE).add("no-conflicting-data");
+        Rest strict = rest.with(Headers.REBASE, "false");
+        int refusal =
+                new Sent(Rest.newKey(), path, conflicting.toString()).to(strict).status();
+        assertThat(refusal).isIn(400, 409);
+
+        ObjectNode harmless = withChecks(Bodies.standard(before, files.subList(2, 3)));
+        int status =
+                new Sent(Rest.newKey(), path, harmless.toString()).to(strict).status();
+        assertThat(status).isIn(200, 409);
+        if (status == 200) {
+            rows.put(table, files.get(2));
+        }
+        checkedStatuses.addAll(List.of(refusal, status));
+    }
+
+    private static ObjectNode withChecks(String body) {
+        ObjectNode json = JsonUtil.parse(body, ObjectNode.class::cast);
+        json.putObject(Checks.FIELD).put(Checks.KIND, "row-delta");
+        return json;
     }
 
     private void commit(Rest rest, String path, String body) {

@@ -12,8 +12,11 @@ import io.waybill.tables.commit.definition.DefinitionsInUse;
 import io.waybill.tables.commit.definition.UpdateLimits;
 import io.waybill.tables.commit.delta.SentSnapshot;
 import io.waybill.tables.commit.fileguard.GainedCompactions;
+import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.rebase.RebaseRules;
+import io.waybill.tables.commit.validation.SentChecks;
+import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -56,15 +59,22 @@ public final class StandardCommit implements Change {
     private final Sender sender;
     private final EagerExpiry expiry;
     private final SharedPuffinFiles puffinFiles;
+    private final @Nullable Validation validation;
 
+    /** @param checks those that came with its only snapshot, which then take the place of consent to a rebase */
     public StandardCommit(
-            UpdateTableRequest request, RebaseConsent consent, boolean needsFile, Sender sender, Snapshots snapshots) {
+            UpdateTableRequest request,
+            @Nullable SentChecks checks,
+            RebaseConsent consent,
+            boolean needsFile,
+            Sender sender,
+            Snapshots snapshots) {
         this.requirements = new Requirements(request.requirements());
         this.updates = replacesTable(request.updates())
                 ? request.updates()
                 : ImpliedParents.fillIn(request.updates(), requirements);
         UpdateLimits.check(updates);
-        this.consent = consent;
+        this.consent = checks == null ? consent : RebaseConsent.WITHHELD;
         this.needsFile = needsFile;
         this.sender = sender;
         this.warehouse = snapshots.manifests().warehouse();
@@ -91,6 +101,26 @@ public final class StandardCommit implements Change {
                 assignBranch(ref);
             }
         }
+        this.validation = checks == null ? null : validationOf(checks, snapshots);
+    }
+
+    /** Null if the snapshot begins its branch, so that the commit is strict. */
+    private @Nullable Validation validationOf(SentChecks checks, Snapshots snapshots) {
+        List<AssertRefSnapshotID> refs = requirements.refs();
+        String branch = branches.get(snapshotId());
+        if (updates.size() != 2
+                || refs.size() != 1
+                || !refs.getFirst().refName().equals(branch)) {
+            throw Refusal.badRequest("A commit with checks adds one snapshot to one branch, and asserts only that ref");
+        }
+        AssertRefSnapshotID assertion = refs.getFirst();
+        Long asserted = Requirements.expected(assertion);
+        SentSnapshot snapshot = sent.firstEntry().getValue();
+        return asserted == null
+                        || snapshot.sent().parentId() == null
+                        || snapshot.sent().keyId() != null
+                ? null
+                : new Validation(checks, snapshot, assertion.refName(), asserted, snapshots.manifests());
     }
 
     public boolean createsTable() {
@@ -132,6 +162,17 @@ public final class StandardCommit implements Change {
                 .findAny()
                 .map(likelyBase::headOf)
                 .orElse(null);
+        try {
+            prepareFiles(likelyBase, head);
+        } finally {
+            // A conflict comes before any fault in the files, which may only be its consequence.
+            if (validation != null && head != null) {
+                validation.prepare(likelyBase);
+            }
+        }
+    }
+
+    private void prepareFiles(Draft likelyBase, @Nullable Long head) {
         parents.fetchDuring(likelyBase.lineage(), head, () -> {
             for (SentSnapshot snapshot : sent.values()) {
                 if (snapshot.sent().keyId() == null) {
@@ -196,6 +237,9 @@ public final class StandardCommit implements Change {
                 }
                 ids.check(snapshot);
                 Encryption.requireKey(draft.definition(), snapshot.sent());
+                if (validation != null && !overtaken.isEmpty()) {
+                    validation.require(draft);
+                }
                 placement.add(snapshot, applier.formatVersion());
                 if (territory != null) {
                     // Again, since storage may have changed, and the next snapshot takes its directories for the
@@ -250,6 +294,7 @@ public final class StandardCommit implements Change {
     private boolean buildsOn(AssertRefSnapshotID assertion) {
         Long base = Requirements.expected(assertion);
         return base == null
+                || validation != null
                 || sent.values().stream().anyMatch(it -> base.equals(it.sent().parentId()));
     }
 
@@ -268,9 +313,8 @@ public final class StandardCommit implements Change {
     @Override
     public boolean isMovable(Draft draft) {
         return !draft.isNew()
-                && addsOnlyMovables()
                 && !Encryption.isOn(draft.definition())
-                && consent.covers(draft.definition(), mayBeMerge());
+                && (validation != null || (addsOnlyMovables() && consent.covers(draft.definition(), mayBeMerge())));
     }
 
     private boolean mayBeMerge() {
@@ -350,14 +394,16 @@ public final class StandardCommit implements Change {
                 draft.raiseCounters(
                         Math.max(0, info.sequenceNumber() - 1),
                         formatVersion >= 3 ? requireNonNull(info.firstRowId()) : 0);
-                renumbered.put(info.id(), snapshot.addUnder(draft, formatVersion, parentId, inRequest, false, uploads));
+                renumbered.put(
+                        info.id(), snapshot.addUnder(draft, formatVersion, parentId, inRequest, false, null, uploads));
             } else if (follows && info.keyId() != null) {
                 throw Refusal.lostRace("Snapshot " + info.id() + " is encrypted, and its parent had to be renumbered");
             } else if (follows || (parentId == null && info.keyId() == null) || isMovable(draft)) {
+                boolean moves = rebased.contains(info.id());
+                ManifestRebaser.Opener validated = moves && validation != null ? validation.openerOn(parentId) : null;
                 renumbered.put(
                         info.id(),
-                        snapshot.addUnder(
-                                draft, formatVersion, parentId, inRequest, rebased.contains(info.id()), uploads));
+                        snapshot.addUnder(draft, formatVersion, parentId, inRequest, moves, validated, uploads));
             } else if (formatVersion >= 3 && info.firstRowId() == null) {
                 throw wrongFormat(info, formatVersion);
             } else {

@@ -98,13 +98,26 @@ public final class Manifests {
 
     /** The live files of a manifest that is in the table. */
     FileStream<LiveFile> liveFiles(Definition table, PartitionSpec spec, Manifest manifest) {
-        return read(manifest, file -> LiveFile.open(manifest, file, table.formatVersion(), spec));
+        return liveFiles(table, spec, manifest, open(manifest));
+    }
+
+    private static FileStream<LiveFile> liveFiles(
+            Definition table, PartitionSpec spec, Manifest manifest, AvroFile content) {
+        FileStream<LiveFile> files = LiveFile.open(manifest, content, table.formatVersion(), spec);
+        requireWhole(manifest, content);
+        return files;
     }
 
     /** The same for a copy, which must not take in what was written over the manifest. */
     public FileStream<LiveFile> liveFiles(
             Definition table, PartitionSpec spec, Manifest manifest, KnownDirectories own) {
-        FileStream<LiveFile> files = liveFiles(table, spec, manifest);
+        return liveFiles(table, spec, manifest, open(manifest), own);
+    }
+
+    /** The same from its content. */
+    public static FileStream<LiveFile> liveFiles(
+            Definition table, PartitionSpec spec, Manifest manifest, AvroFile content, KnownDirectories own) {
+        FileStream<LiveFile> files = liveFiles(table, spec, manifest, content);
         files.entries().stream().filter(FileEntry::isLive).forEach(file -> own.require(file.path(), manifest.path()));
         return files;
     }
@@ -192,7 +205,7 @@ public final class Manifests {
      *
      * @param file must have been read to its end, or its length is not known
      */
-    private static void requireWhole(Manifest listed, AvroFile file) {
+    static void requireWhole(Manifest listed, AvroFile file) {
         if (file.stored().length() >= listed.length()) {
             return;
         }
@@ -204,8 +217,18 @@ public final class Manifests {
         }
     }
 
-    private AvroFile open(Manifest manifest) {
-        AvroFile file = recent.getIfPresent(manifest);
+    /** Null unless it can be read without a wait for storage. */
+    public @Nullable AvroFile atHand(Manifest manifest) {
+        return recent.getIfPresent(manifest);
+    }
+
+    /** Unlike {@link #fetch}, this holds all of a large file, so that reading it never goes back to storage. */
+    public AvroFile download(Manifest manifest) {
+        return AvroFile.open(manifest.path(), warehouse.read(manifest.path()));
+    }
+
+    public AvroFile open(Manifest manifest) {
+        AvroFile file = atHand(manifest);
         return file != null ? file : fetch(manifest.path());
     }
 }

@@ -9,6 +9,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -98,6 +99,12 @@ public final class Parents {
         if (parent != null) {
             superseded.put(parent.receipt(), parent);
         }
+    }
+
+    /** The manifests of a recent snapshot, or null if they are not in memory. */
+    public @Nullable List<Manifest> listAtHand(Receipt receipt) {
+        Listed known = cached(receipt);
+        return known == null ? null : known.list();
     }
 
     private @Nullable Listed cached(@Nullable Receipt receipt) {

@@ -7,6 +7,7 @@ import io.waybill.client.transport.Attempt;
 import io.waybill.client.transport.Call;
 import io.waybill.client.transport.RetryPolicy;
 import io.waybill.client.transport.Transport;
+import io.waybill.protocol.Checks;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import java.io.IOException;
@@ -43,8 +44,10 @@ record GovernedTransport(Transport inner, Runnable restart) implements Transport
     public Answer send(Attempt attempt) throws IOException {
         Attempts attempts = Attempts.current();
         Call call = attempt.call();
-        if ("false".equals(call.headers().get(Headers.REBASE))) {
-            SEQUENCE.matcher(new String(call.body(), UTF_8))
+        String strict = "false".equals(call.headers().get(Headers.REBASE)) ? new String(call.body(), UTF_8) : "";
+        // A commit that brings its checks may land on a newer head, whatever its header says.
+        if (!strict.contains('"' + Checks.FIELD + '"')) {
+            SEQUENCE.matcher(strict)
                     .results()
                     .forEach(found -> attempts.strictBases().add(Long.parseLong(found.group(1)) - 1));
         }

@@ -34,6 +34,13 @@ final class Lineage {
         return find(part.table(), part.payload());
     }
 
+    /** Whether one snapshot may have landed after another. Either may have expired before any reply showed it. */
+    boolean mayBeLater(String table, long id, long thanId) {
+        Sighting one = find(table, id);
+        Sighting other = find(table, thanId);
+        return id != thanId && (one == null || other == null || one.sequence() > other.sequence());
+    }
+
     /** The manifest lists of a table's snapshots, up to a sequence number. */
     Stream<String> listsUpTo(String table, long sequence) {
         return byId.values().stream()

@@ -9,6 +9,7 @@ import io.waybill.harness.faults.history.Call.Kind;
 import io.waybill.harness.faults.history.Call.Part;
 import io.waybill.harness.faults.history.Promise;
 import io.waybill.harness.faults.history.Violation;
+import io.waybill.protocol.Checks;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.regex.Pattern;
 /** Checks that each request has one outcome, and that the outcome is the truth. */
 final class OutcomeCheck {
     private static final Pattern LOCATION = Pattern.compile("(\\S+://\\S+) does not exist");
+    private static final Pattern RIVAL = Pattern.compile(Checks.FAILED + ".*, in snapshot (-?\\d+)$");
 
     private final Map<String, List<Call>> copies;
     private final SetMultimap<String, String> requestsByPayload = HashMultimap.create();
@@ -85,12 +87,23 @@ final class OutcomeCheck {
 
     /** The load's commits are well-formed and its tables exist. But a late copy's files may have been deleted since. */
     private void checkGrounds(Call call) {
-        if (call.refused() && call.result().status() != 409 && !call.parts().isEmpty()) {
+        if (call.refused() && call.result().status() != 409 && !call.parts().isEmpty() && !failedItsChecks(call)) {
             Matcher file = LOCATION.matcher(call.result().error());
             if (!file.find() || state.fileExists().test(file.group(1))) {
                 found.accept(Promise.NO_FALSE_REFUSAL.broken("%s", call));
             }
         }
+    }
+
+    /** For a commit that sent its checks, a conflict is a 400. It must name a snapshot that its writer had not seen. */
+    private boolean failedItsChecks(Call call) {
+        Part part = call.parts().getFirst();
+        Long from = part.checkedFrom();
+        Matcher rival = RIVAL.matcher(call.result().error());
+        return call.result().status() == 400
+                && from != null
+                && rival.find()
+                && lineage.mayBeLater(part.table(), Long.parseLong(rival.group(1)), from);
     }
 
     private void checkRefusal(Call call, Part part) {

@@ -26,9 +26,17 @@ public record Call(
      *
      * @param payload the snapshot id that the client chose, or else the first file that it names
      * @param strictBase the snapshot that must be the parent, if the client asserted one and allowed no rebase
+     * @param checkedFrom the snapshot after which the catalog is to look for conflicts, if the client sent its checks
      */
     public record Part(
-            String table, String payload, @Nullable Long strictBase) {}
+            String table,
+            String payload,
+            @Nullable Long strictBase,
+            @Nullable Long checkedFrom) {
+        public Part(String table, String payload, @Nullable Long strictBase) {
+            this(table, payload, strictBase, null);
+        }
+    }
 
     /** The version of a table that a reply shows, by its metadata file. */
     public record Body(String location, String tableUuid, boolean replayed) {}

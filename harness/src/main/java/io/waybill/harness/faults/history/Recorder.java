@@ -7,6 +7,7 @@ import io.waybill.harness.faults.history.Call.Part;
 import io.waybill.harness.faults.history.Call.Result;
 import io.waybill.harness.http.Answer;
 import io.waybill.harness.http.Message;
+import io.waybill.protocol.Checks;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
 import java.net.URI;
@@ -84,10 +85,15 @@ public final class Recorder {
         for (JsonNode change : changes) {
             String name = change.at("/identifier/name").asText(table);
             String header = message.header(Headers.REBASE);
-            boolean strict = header == null ? !name.contains(REBASED) : header.equals("false");
+            // A commit that brings its checks may land on a newer head, whatever its header says.
+            boolean strict =
+                    !change.has(Checks.FIELD) && (header == null ? !name.contains(REBASED) : header.equals("false"));
+            Long checkedFrom = change.has(Checks.FIELD)
+                    ? number(change.path("requirements").findPath("snapshot-id"))
+                    : null;
             for (JsonNode snapshot : change.findValues("snapshot")) {
                 Long base = strict ? number(snapshot.path("parent-snapshot-id")) : null;
-                parts.add(new Part(name, snapshot.path("snapshot-id").asText(), base));
+                parts.add(new Part(name, snapshot.path("snapshot-id").asText(), base, checkedFrom));
             }
         }
         return parts;

@@ -221,6 +221,21 @@ class CheckerTest {
     }
 
     @Test
+    void aFailedCheckMustNameASnapshotThatItsWriterHadNotSeen() {
+        String refusal = "Validation failed: Found conflicting files: s3://w/f, in snapshot 11";
+        change("r", 0, 1, error(400, refusal), new Part("a", "20", null, 10L));
+        assertBroken();
+        change("s", 0, 1, error(400, refusal), new Part("a", "21", null, 11L));
+        assertBroken(Promise.NO_FALSE_REFUSAL);
+    }
+
+    @Test
+    void aCommitWithoutChecksCannotFailThem() {
+        change("r", 0, 1, error(400, "Validation failed: s3://w/f, in snapshot 11"), part("a", 20));
+        assertBroken(Promise.NO_FALSE_REFUSAL);
+    }
+
+    @Test
     void aFreshKeyDoesNotExpire() {
         change("r", 0, 1, error(422, "IdempotencyKeyExpiredException"));
         assertBroken(KEY_LIFETIME);

@@ -317,13 +317,29 @@ public final class SentSnapshot {
         judged.guard(draft);
     }
 
-    /** Adds it with fresh numbers under a parent: its own, or one that descends from its own. */
+    /** The manifests that its writer wrote for it. */
+    public List<SentFiles.Contents> ownManifests() {
+        return files.read(
+                list.get().stream().filter(it -> it.snapshotId() == sent.id()).toList());
+    }
+
+    /** See {@link ManifestRebaser#toOpen}. */
+    public List<Manifest> toRewrite(Lineage table, List<Manifest> head, boolean all) {
+        return ManifestRebaser.toOpen(inspect(table, null), head, all);
+    }
+
+    /**
+     * Adds it with fresh numbers under a parent: its own, or one that descends from its own.
+     *
+     * @param validated null unless its own checks have passed on that parent, and then it has the parent's manifests
+     */
     public SnapshotInfo addUnder(
             Draft draft,
             int formatVersion,
             @Nullable Long parentId,
             @Nullable SentSnapshot parentInRequest,
             boolean rebased,
+            ManifestRebaser.@Nullable Opener validated,
             Uploads uploads) {
         Lineage table = draft.lineage();
         if (rebased) {
@@ -342,15 +358,17 @@ public final class SentSnapshot {
                 : manifests.parents().get(table, parentId);
         List<Manifest> onto = Listed.manifestsOf(parent);
         if (rebased) {
-            RebaseRules.requireFiles(read);
-            RebaseRules.requireNoNewDeletes(
-                    draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);
+            RebaseRules.requireFiles(read, validated != null);
+            if (validated == null) {
+                RebaseRules.requireNoNewDeletes(
+                        draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);
+            }
         } else if (parentInRequest != null
                 && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
             RebaseRules.requireNoEarlierNumbers(read);
         }
         ManifestRebaser.Result content =
-                ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, uploads);
+                ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, validated, uploads);
         return snapshots.build(
                 draft,
                 formatVersion,

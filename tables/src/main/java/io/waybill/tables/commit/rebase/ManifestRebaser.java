@@ -19,6 +19,7 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.KnownDirectories;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,10 +28,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.PartitionSpec;
+import org.jspecify.annotations.Nullable;
 
 /** Carries what a snapshot changed over to another parent. Whether that is right is for {@link RebaseRules} to say. */
 public final class ManifestRebaser {
@@ -40,6 +43,7 @@ public final class ManifestRebaser {
     private final Definition table;
     private final Draft draft;
     private final Manifests manifests;
+    private final @Nullable Opener validated;
     private final Uploads uploads;
     private final long snapshotId;
     private final long sentSequence;
@@ -63,6 +67,11 @@ public final class ManifestRebaser {
         }
     }
 
+    /** Gives a validated commit, from memory, those of its new parent's manifests that may hold files to remove. */
+    public interface Opener {
+        List<AvroFile> open(List<Manifest> suspects);
+    }
+
     private ManifestRebaser(
             Delta delta,
             Map<String, Long> sizes,
@@ -70,7 +79,9 @@ public final class ManifestRebaser {
             Draft draft,
             int formatVersion,
             Manifests manifests,
+            @Nullable Opener validated,
             Uploads uploads) {
+        this.validated = validated;
         this.delta = delta;
         this.sizes = sizes;
         this.rebased = rebased;
@@ -92,8 +103,10 @@ public final class ManifestRebaser {
             Draft draft,
             int formatVersion,
             Manifests manifests,
+            @Nullable Opener validated,
             Uploads uploads) {
-        ManifestRebaser rebaser = new ManifestRebaser(delta, sizes, rebased, draft, formatVersion, manifests, uploads);
+        ManifestRebaser rebaser =
+                new ManifestRebaser(delta, sizes, rebased, draft, formatVersion, manifests, validated, uploads);
         onto.forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
         delta.needed().corrected().stream()
                 .filter(manifest -> manifest.isSameAs(rebaser.kept.get(manifest.path())))
@@ -108,13 +121,11 @@ public final class ManifestRebaser {
 
     /** Swaps the writer's manifests in whole, which works if the ones that they replace are untouched. */
     private boolean graft(ManifestContent content) {
-        List<Manifest> replaced = delta.dropped().stream()
-                .filter(manifest -> manifest.content() == content && manifest.hasLiveFiles())
-                .toList();
+        List<Manifest> replaced = replaced(delta, content);
         List<Contents> own = delta.created().stream()
                 .filter(it -> it.manifest().content() == content)
                 .toList();
-        if (!replaced.stream().allMatch(manifest -> manifest.isSameAs(kept.get(manifest.path())))
+        if (!areUntouched(replaced, kept)
                 || own.stream().anyMatch(this::needsRewriting)
                 // Its entries of deleted files cannot be copied, but can be made anew from the parent's.
                 || (delta.exact()
@@ -136,6 +147,53 @@ public final class ManifestRebaser {
             own.forEach(this::adopt);
         }
         return true;
+    }
+
+    private static List<Manifest> replaced(Delta delta, ManifestContent content) {
+        return delta.dropped().stream()
+                .filter(manifest -> manifest.content() == content && manifest.hasLiveFiles())
+                .toList();
+    }
+
+    private static boolean areUntouched(List<Manifest> replaced, Map<String, Manifest> onto) {
+        return replaced.stream().allMatch(manifest -> manifest.isSameAs(onto.get(manifest.path())));
+    }
+
+    /**
+     * The manifests of a head that a rebase onto it is likely to open.
+     *
+     * @param all whether to include those that it opens only if the writer's own manifests need correcting
+     */
+    public static List<Manifest> toOpen(Delta delta, List<Manifest> onto, boolean all) {
+        Map<String, Manifest> byPath = new HashMap<>();
+        onto.forEach(manifest -> byPath.put(manifest.path(), manifest));
+        return Stream.of(ManifestContent.values())
+                .filter(content -> all || !areUntouched(replaced(delta, content), byPath))
+                .filter(content -> !removed(delta, content).isEmpty())
+                .flatMap(content -> suspects(delta, onto, content, true).stream())
+                .toList();
+    }
+
+    private static Set<String> removed(Delta delta, ManifestContent content) {
+        return Delta.identities(
+                Delta.filter(delta.removed(), file -> file.isData() == (content == ManifestContent.DATA)));
+    }
+
+    /**
+     * The files to remove are in the manifests that the writer replaced, or in what those were copied or rewritten into
+     * since. An earlier step's merge may also have been undone here, and any manifest can then be the one.
+     */
+    private static List<Manifest> suspects(
+            Delta delta, Collection<Manifest> onto, ManifestContent content, boolean rebased) {
+        Set<Long> authors = delta.dropped().stream().map(Manifest::snapshotId).collect(Collectors.toSet());
+        Set<String> replaced = Delta.paths(delta.dropped());
+        Set<String> known = Delta.paths(delta.parentList());
+        return onto.stream()
+                .filter(it -> it.content() == content)
+                .filter(it -> replaced.contains(it.path())
+                        || (!known.contains(it.path())
+                                && (!rebased || it.hasExistingFiles() || authors.contains(it.snapshotId()))))
+                .toList();
     }
 
     private boolean changesNoFile() {
@@ -289,33 +347,35 @@ public final class ManifestRebaser {
                 })
                 .build()
                 .stream()
-                .map(built -> built.upload(uploads))
+                .map(built -> {
+                    if (validated != null) {
+                        // The next validated commit will search it, and must not wait for storage under the lock.
+                        contents.put(built.manifest().path(), built.file());
+                    }
+                    return built.upload(uploads);
+                })
                 .toList();
     }
 
     private void removeFiles(ManifestContent content) {
-        Set<String> wanted = Delta.identities(delta.removed().stream()
-                .filter(file -> file.isData() == (content == ManifestContent.DATA))
-                .toList());
+        Set<String> wanted = removed(delta, content);
         if (wanted.isEmpty()) {
             return;
         }
-        // The files are in the manifests that the writer replaced, or in what those were copied or rewritten into
-        // since. An earlier step's merge may also have been undone here, and any manifest can then be the one.
-        Set<Long> authors = delta.dropped().stream().map(Manifest::snapshotId).collect(Collectors.toSet());
-        Set<String> replaced = Delta.paths(delta.dropped());
-        Set<String> known = Delta.paths(delta.parentList());
-        List<Manifest> suspects = kept.values().stream()
-                .filter(it -> it.content() == content)
-                .filter(it -> replaced.contains(it.path())
-                        || (!known.contains(it.path())
-                                && (!rebased || it.hasExistingFiles() || authors.contains(it.snapshotId()))))
-                .toList();
+        List<Manifest> suspects = suspects(delta, kept.values(), content, rebased);
         KnownDirectories own = KnownDirectories.of(draft.lineage());
-        List<FileStream<LiveFile>> held = RebaseRules.orConflict(() -> manifests
-                .warehouse()
-                .parallel()
-                .map(suspects, suspect -> manifests.liveFiles(table, specOf(suspect), suspect, own)));
+        List<FileStream<LiveFile>> held = RebaseRules.orConflict(() -> {
+            List<AvroFile> files = validated != null
+                    ? validated.open(suspects)
+                    : manifests.warehouse().parallel().map(suspects, manifests::open);
+            return manifests
+                    .warehouse()
+                    .parallel()
+                    .map(
+                            IntStream.range(0, suspects.size()).boxed().toList(),
+                            i -> Manifests.liveFiles(
+                                    table, specOf(suspects.get(i)), suspects.get(i), files.get(i), own));
+        });
         Set<String> missing = new TreeSet<>(wanted);
         held.forEach(files -> liveIn(files).forEach(missing::remove));
         if (!missing.isEmpty()) {

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record RebaseConsent(@Nullable Boolean header, Predicate<Definition> enabled, Predicate<Definition> noMerges) {
     public static final String ENABLED = "waybill.rebase.enabled";
     public static final String NO_MERGES = "waybill.rebase.no-merges";
+    public static final RebaseConsent WITHHELD = new RebaseConsent(false, _ -> false, _ -> false);
 
     /** @param mayBeMerge whether the commit {@linkplain #mayBeMerge may be a MERGE} */
     public boolean covers(Definition table, boolean mayBeMerge) {

@@ -131,9 +131,12 @@ public final class RebaseRules {
         return defaulted.isEmpty() ? current : TypeUtil.selectNot(current, defaulted);
     }
 
-    public static void requireFiles(Delta delta) {
+    /** @param isValidated whether its own checks have passed, without which it may add no deletes */
+    public static void requireFiles(Delta delta, boolean isValidated) {
         boolean addsDeletes = !delta.added().stream().allMatch(FileEntry::isData);
-        if (!delta.exact() || addsDeletes || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+        if (!delta.exact()
+                || (addsDeletes && !isValidated)
+                || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
             throw Refusal.lostRace(
                     "Cannot rebase: snapshot " + delta.snapshot().id() + " is no plain append or compaction");
         }

@@ -1,0 +1,86 @@
+# Validated commits
+
+At 6335daf an 11 s Spark MERGE into one partition failed after 52 s beside 60 appends a second to another, through our own
+client. Iceberg validates in the client, by reading the manifest list of every snapshot since the one that the query read. That
+never catches up with a hot table, and the head that it reaches is stale when the commit arrives.
+
+Commit 40147dd solved this on a commit path that was set aside ([checks-on-the-owner.md](set-aside/checks-on-the-owner.md),
+[client-checks.md](set-aside/client-checks.md)). Its table of rules, its filters and its test of which deletes reach a file are
+ported. The request, the search and the removal are new.
+
+## What the request holds
+
+| Option | Outcome |
+| --- | --- |
+| Files and checks, with the catalog writing all manifests, as in 40147dd | Not built. It would be a second way in, and every check of manifests, confinement, files and runs would need proving on it again |
+| A snapshot built on the head, with the starting snapshot among its checks | Not built. A node of 6335daf ignores the field, and would land it unchecked whenever the head had not moved. A header cannot stop that, since the node that receives a request may be new and the owner old |
+| A snapshot built on the starting snapshot | Not built. It is safe on any catalog, but Iceberg would judge filters and missing files on an old list, and the manifests that it replaces would be long merged |
+| A snapshot built on the head, that **asserts the starting snapshot** | Chosen |
+
+So the assertion means "I have validated up to here", and the checks need no starting snapshot. A catalog that ignores them finds the
+assertion false and says 409. There is no new row, problem or forwarding format. The commit is a standard one, and so passes every guard that those do.
+
+The price is a load and a manifest list in the client, which 40147dd saved. Against an old owner the first try is lost whenever
+the head has moved, so a table with no retries validates in the client from the start.
+
+## Two kinds of rule
+
+Iceberg's retry both validates and builds again. The owner cannot build again, and only moves the files that the writer added and removed.
+So besides the rules that refuse for good, there are rules that say the snapshot is out of date: a new file among rows that are replaced by
+filter, or a new vector for a file that goes. Those, and every doubt, are a 409, after which Iceberg's own code decides. That
+removed 40147dd's `Removal` and its copy of Iceberg's rules for dropping delete files. An overwrite by filter of the very partition
+that takes the appends still needs a turn.
+
+## No read for each snapshot
+
+| Option | Outcome |
+| --- | --- |
+| Keep each snapshot's own manifests in memory, as in 40147dd | Not built. Kept for all tables, 4,000 appends a second push them out. Kept on demand, the first MERGE and each new owner read a list for every snapshot |
+| A row for each snapshot with its partition ranges | Not built. It costs every append, old nodes would not write it, and ranges do not answer a filter on statistics |
+| Search the state and not the history | Chosen |
+
+A file that was added since the start is live in the head, or marked as deleted by a later snapshot, and its entry says who added it. So
+the owner reads the head's newer manifests, which merging keeps to a few dozen, and the lists of those snapshots that removed files.
+`ValidatedCommitsTest` passes 3,000 appends on an owner with an empty cache, and requires fewer than 300 reads of any kind.
+
+- The rows of every passed snapshot are still read, from the ledger and outside the lock.
+- A row delta that replaces a vector removes a file, so passing it costs one read. A table with 30 of those a second makes a ten-minute MERGE read 18,000
+  lists, 64 at a time. That was not measured.
+- Format 1 has no sequence numbers, so a deleted entry does not say who added it. One that matches is a doubt.
+
+Under the lock only what landed since the search is left. If a manifest of that is not in memory, the attempt ends before it has changed
+anything, and the next one reads it first. Eight such misses are a 409, which earns a turn. A manifest of the writer's own that is
+over 256 KB and must be split is still read under the lock, as in any rebase.
+
+## Wrong guesses
+
+- The first differential test let the reference commit after all rivals, on the guess that a retry equals a first try on the
+  newer head. It does not. An overwrite by filter remembers the files that its first try removed, and fails if one has gone. The reference now meets
+  the late rivals between its build and its request, as our client does.
+- The client first used Iceberg's `JsonUtil`, whose Jackson is shaded in an engine's runtime jar.
+- The checker of the fault tests took every 400 for a false refusal. It now accepts one from a commit with checks, if it names a snapshot after the asserted one.
+- Two tests of withdrawn keys made an overwrite lose to an empty append. It now lands, so they use a custom validator to keep it strict.
+- Keeping every copied manifest in memory, for any rebase, changed the order of reads in the simulation. Seed 100 then met a case in the
+  rule for runs, with no checks in it: the rerun of a one-snapshot run got "cannot tell" where the checker wants "done", after its snapshot and that of
+  the writer's next run, which also moved the branch, had expired. The answer is safe, and **that case is open**. Only validated commits keep their copies now,
+  so other commits run as before. To see it again, make the `contents.put` in `ManifestRebaser.copy` unconditional.
+
+## Measured
+
+`ValidatedRacesTest` with 30 seeds for each format, of which half change the spec or schema, agreed with Iceberg's own retry on every verdict and row.
+These are the races in which rivals landed while the request was held. The rivals work on the same few files, so conflicts are common.
+
+| Format | Landed at once | Refused by the owner | Landed by a retry | Refused by a retry |
+| --- | --- | --- | --- | --- |
+| 1 | 128 | 69 | 54 | 30 |
+| 2 | 167 | 132 | 34 | 11 |
+| 3 | 125 | 117 | 34 | 7 |
+
+`BusyMergesTest` runs Spark's serializable MERGE beside 60 appends a second. One run with fast blobs, on 32 cores that other work kept at a
+load of about 100: two copy-on-write MERGEs took 23 s beside 1,267 appends, and two merge-on-read ones 5 s beside 301. Each landed at its first request. The appends'
+p99 was 994 and 191 ms, with nothing to compare it to. No MERGE of ten minutes has been run.
+
+## Not done
+
+Transactions, and so Trino, stay strict. So does a Flink upsert that has a custom validator. Compactions keep their own, older rebase. The simulation sends no checks, though
+the fault tests' overwrites through our client do.

@@ -1,0 +1,123 @@
+package io.waybill.tables.commit.validation;
+
+import io.waybill.tables.manifest.Manifest;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.expressions.Evaluator;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.ManifestEvaluator;
+import org.apache.iceberg.expressions.Projections;
+import org.apache.iceberg.util.ManifestFileUtil;
+import org.apache.iceberg.util.PartitionSet;
+
+/** A set of rows, and whether partition values and statistics let a file hold any. Threads may share one. */
+interface FileFilter {
+    boolean mayBeIn(Manifest manifest);
+
+    boolean mayBeIn(ContentFile<?> file);
+
+    static FileFilter all() {
+        return new All();
+    }
+
+    static FileFilter of(TableMetadata table, Expression rows, boolean caseSensitive) {
+        return rows.op() == Expression.Operation.TRUE ? all() : new Rows(table, rows, caseSensitive);
+    }
+
+    static FileFilter partitionsOf(TableMetadata table, Collection<? extends ContentFile<?>> files) {
+        PartitionSet partitions = PartitionSet.create(table.specsById());
+        files.stream().map(ContentFile::specId).distinct().forEach(id -> requireComparable(table.spec(id)));
+        files.forEach(file -> partitions.add(file.specId(), file.partition()));
+        return new Partitions(table, partitions);
+    }
+
+    /** Iceberg's library writes null for a dropped column, so one partition may have two values in the table's manifests. */
+    static void requireComparable(PartitionSpec spec) {
+        if (spec.fields().stream()
+                .anyMatch(field -> !field.transform().isVoid() && spec.schema().findType(field.sourceId()) == null)) {
+            throw Doubt.of("a column of partition spec " + spec.specId() + " has been dropped");
+        }
+    }
+
+    record All() implements FileFilter {
+        @Override
+        public boolean mayBeIn(Manifest manifest) {
+            return true;
+        }
+
+        @Override
+        public boolean mayBeIn(ContentFile<?> file) {
+            return true;
+        }
+
+        @Override
+        public String toString() {
+            return "true";
+        }
+    }
+
+    record Partitions(TableMetadata table, PartitionSet partitions) implements FileFilter {
+        @Override
+        public boolean mayBeIn(Manifest manifest) {
+            return ManifestFileUtil.canContainAny(manifest, partitions, table.specsById());
+        }
+
+        @Override
+        public boolean mayBeIn(ContentFile<?> file) {
+            return partitions.contains(file.specId(), file.partition());
+        }
+
+        @Override
+        public String toString() {
+            return "partitions " + partitions;
+        }
+    }
+
+    final class Rows implements FileFilter {
+        private final TableMetadata table;
+        private final Expression rows;
+        private final boolean caseSensitive;
+        private final InclusiveMetricsEvaluator statistics;
+        private final Map<Integer, ForSpec> specs = new ConcurrentHashMap<>();
+
+        private record ForSpec(ManifestEvaluator manifests, Evaluator partitions) {}
+
+        private Rows(TableMetadata table, Expression rows, boolean caseSensitive) {
+            this.table = table;
+            this.rows = rows;
+            this.caseSensitive = caseSensitive;
+            this.statistics = new InclusiveMetricsEvaluator(table.schema(), rows, caseSensitive);
+        }
+
+        @Override
+        public boolean mayBeIn(Manifest manifest) {
+            return forSpec(manifest.partitionSpecId()).manifests.eval(manifest);
+        }
+
+        @Override
+        public boolean mayBeIn(ContentFile<?> file) {
+            return forSpec(file.specId()).partitions.eval(file.partition()) && statistics.eval(file);
+        }
+
+        private ForSpec forSpec(int specId) {
+            return specs.computeIfAbsent(specId, _ -> {
+                PartitionSpec spec = table.spec(specId);
+                Expression projected =
+                        Projections.inclusive(spec, caseSensitive).project(rows);
+                return new ForSpec(
+                        ManifestEvaluator.forPartitionFilter(projected, spec, caseSensitive),
+                        new Evaluator(spec.partitionType(), projected, caseSensitive));
+            });
+        }
+
+        @Override
+        public String toString() {
+            return rows.toString();
+        }
+    }
+}
