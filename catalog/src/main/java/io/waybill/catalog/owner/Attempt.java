@@ -288,7 +288,10 @@ final class Attempt {
         }
     }
 
-    /** That one snapshot's work has landed makes a commit "done" only if the commit asks for nothing else. */
+    /**
+     * Turns one snapshot's "already committed" into "cannot tell", unless the commit asks for nothing but that
+     * snapshot.
+     */
     private Refusal ofWholeCommit(Refusal ofSnapshot) {
         boolean isAlone = targets.size() == 1 && targets.getFirst().repeats().snapshots() == 1 && extras.isEmpty();
         return ofSnapshot.problem() == Problem.ALREADY_COMMITTED && !isAlone

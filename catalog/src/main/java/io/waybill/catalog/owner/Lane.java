@@ -29,7 +29,7 @@ final class Lane {
     final OneAtATime building;
 
     final QueueSlots slots;
-    final LoadPredictor readers = new LoadPredictor();
+    final LoadPredictor loads = new LoadPredictor();
     final QueueTimeout.History timeouts = new QueueTimeout.History();
 
     private final long tableId;

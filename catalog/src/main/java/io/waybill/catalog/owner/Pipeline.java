@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Refusals travel the same way, so no answer leaves before the version that it rests on is committed.
  */
 public final class Pipeline {
-    /** Short, because every key record holds one. It only has to differ from rivals for the same version. */
+    /** A stamp is short, because every key record holds one. It only has to tell attempts at one version apart. */
     private static final long MAX_STAMP = 1L << 49;
 
     private static final Duration MAX_RETRY_TIME = Duration.ofSeconds(20);
@@ -57,7 +57,7 @@ public final class Pipeline {
     private final Platform platform;
     private final Waits waits;
     private final Lanes lanes;
-    private final InFlightCommits rivals;
+    private final InFlightCommits inFlight;
     private final Censuses censuses;
     private final LongAdder rebased = new LongAdder();
 
@@ -69,7 +69,7 @@ public final class Pipeline {
         this.borrower = borrower;
         this.platform = platform;
         this.waits = new Waits(platform);
-        this.rivals = new InFlightCommits(ledger);
+        this.inFlight = new InFlightCommits(ledger);
         this.lanes = new Lanes(ledger, waits, cacheBytes);
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }
@@ -89,7 +89,7 @@ public final class Pipeline {
 
     public Decision commit(Commit commit) {
         try {
-            return rivals.during(commit, () -> decide(commit));
+            return inFlight.during(commit, () -> decide(commit));
         } catch (UnavailableException e) {
             // The reason may name one of the table's files.
             throw commit.caller().denial() == null ? e : new UnavailableException("The commit cannot be decided now");
@@ -107,26 +107,27 @@ public final class Pipeline {
         List<Step> attempts = new ArrayList<>();
         Stages stages = Stages.current();
         boolean borrows = names.size() > 1 && commit.caller().denial() == null;
-        QueueTimeout stay = new QueueTimeout(warehouse, waits, names.size() > 1);
+        QueueTimeout timeout = new QueueTimeout(warehouse, waits, names.size() > 1);
         Decision decision = untilDecided(() -> {
             if (borrows) {
                 borrower.borrow(names, TIME_FOR_TRANSACTION);
             }
             stages.end(Stage.QUEUE);
             Attempt attempt =
-                    new Attempt(commit, beganMillis, ledger, lanes, rivals, censuses, platform, this::newStep);
+                    new Attempt(commit, beganMillis, ledger, lanes, inFlight, censuses, platform, this::newStep);
             if (!attempt.hasDistinctTables()) {
                 return null;
             }
             List<Attempt.Outlook> outlooks = attempt.prepare(warehouse.parallel());
             stages.end(Stage.FETCH);
-            boolean aside = stay.standsAside(attempt.lanes());
-            if (!aside && stay.waitsOutPause(attempt.lanes())) {
+            boolean aside = timeout.standsAside(attempt.lanes());
+            if (!aside && timeout.waitsOutPause(attempt.lanes())) {
                 return null;
             }
             if (borrows && !aside) {
-                // Or the owners would take the tables back and overtake it, with all that is queued behind it.
-                borrower.borrow(names, stay.expected(attempt.lanes()));
+                // The loan must last until the step is decided. Otherwise the owners would take the tables back and
+                // overtake it, with all that is queued behind it.
+                borrower.borrow(names, timeout.expected(attempt.lanes()));
             }
             Writer writer = new Writer(
                     commit.caller().client(),
@@ -149,11 +150,11 @@ public final class Pipeline {
                     pass.leave();
                 }
                 Uploads shared = intended.tables().isEmpty() ? null : commit.sharedFiles();
-                if (stay.endsEarly(step, attempt.lanes(), shared)) {
+                if (timeout.endsEarly(step, attempt.lanes(), shared)) {
                     pass.leave();
                 }
                 Verdict verdict = step.propose(ledger, commit.ticket().claim(intended.outcome()), shared);
-                stay.ended(attempt.lanes());
+                timeout.ended(attempt.lanes());
                 if (attempt.rebased() && verdict instanceof Verdict.Applied) {
                     rebased.increment();
                 }
@@ -175,7 +176,7 @@ public final class Pipeline {
             return table;
         }
         return untilDecided(() -> {
-            // Before the lock, so that appends go on while a long history is read.
+            // The history is read before the lock is taken, so that appends go on while a long one is read.
             requireNonNullElse(lane.committed(), table).readHistory();
             try (Step step = newStep(new Transaction(ledger.rows()))) {
                 return lane.building.run(() -> enqueueFile(lane, step)).get();
@@ -185,7 +186,7 @@ public final class Pipeline {
 
     /** Like {@link #filed}, for a reader who may well come back. */
     public @Nullable TableState loaded(long tableId) {
-        lanes.of(tableId).readers.noteLoad();
+        lanes.of(tableId).loads.noteLoad();
         return filed(tableId);
     }
 
@@ -208,7 +209,8 @@ public final class Pipeline {
 
     /** Loads that arrive together share one file, and a standard commit's file serves them too. */
     private Supplier<@Nullable TableState> enqueueFile(Lane lane, Step step) {
-        // First, or a file that another node records meanwhile would get a needless successor.
+        // The tip is read first, since a file that another node records meanwhile would otherwise get a needless
+        // successor.
         Lane.Tip tip = lane.tip();
         TableState current = lane.committed();
         if (current == null) {

@@ -29,7 +29,7 @@ public final class Stages {
         this.lastNanos = clock.getAsLong();
     }
 
-    /** That of the request on this thread, or one that stands still. */
+    /** The stopwatch of the request on this thread, or one that stands still if there is none. */
     public static Stages current() {
         return CURRENT.isBound() ? CURRENT.get() : new Stages(() -> 0);
     }

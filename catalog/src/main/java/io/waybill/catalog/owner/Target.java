@@ -256,8 +256,8 @@ final class Target {
             repeats.requireNoResend(draft);
         }
         repeats.record(draft, extras);
-        TableState table = draft.finish(
-                change().needsFile() || requireNonNull(lane).readers.willWant(draft), uploads);
+        TableState table =
+                draft.finish(change().needsFile() || requireNonNull(lane).loads.willWant(draft), uploads);
         transaction.edit(draft.lineage().rows().edits().all());
 
         if (namedId != null && change.naming() != TableChange.Naming.KEEP) {

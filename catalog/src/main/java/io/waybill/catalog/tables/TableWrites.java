@@ -205,15 +205,16 @@ public final class TableWrites {
     public Decision register(Request request, JsonNode body, Ticket ticket) {
         TableIdentifier name = nameIn(request, body);
         String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
-        DeletionLocks marks = new DeletionLocks(ledger);
-        Import file = Import.ofFile(location, warehouse, marks, checks.deadlineOfRequest());
+        DeletionLocks locks = new DeletionLocks(ledger);
+        Import file = Import.ofFile(location, warehouse, locks, checks.deadlineOfRequest());
         Naming naming = flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE;
         long beganMillis = ledger.now();
         try {
             return commit(request, ticket, List.of(new TableChange(name, naming, file)), false);
         } catch (UnavailableException e) {
-            // Or a slow copy of a table that keeps expiring would meet a sweep at every try.
-            marks.askForPause(Locations.directoryOf(location), beganMillis);
+            // Without a pause, a slow register of a copy of a table that keeps expiring would meet a sweep at every
+            // try.
+            locks.askForPause(Locations.directoryOf(location), beganMillis);
             throw e;
         }
     }

@@ -18,7 +18,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Expires snapshots where a table, a namespace above it or the catalog asks for that. */
+/**
+ * Expires snapshots where a table, a namespace above it or the catalog asks for that. The {@link Janitor} calls it, and
+ * each {@link Expiry} queues in the {@link Pipeline} with the table's commits. An expiry lands only if the table still
+ * has its name and the inherited settings are as they were read.
+ */
 public final class Expirer {
     /** One table with a long history must not keep the others, or a caller, waiting for longer. */
     private static final Duration TIME_PER_TABLE = Duration.ofSeconds(15);

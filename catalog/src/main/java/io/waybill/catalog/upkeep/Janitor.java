@@ -90,7 +90,10 @@ public final class Janitor {
         }
     }
 
-    /** Only a few at once, so that storage has room for the searches that requests wait for. */
+    /**
+     * Searches the unchecked tables that this node owns. It takes only a few at once, so that storage has room for the
+     * searches that requests wait for.
+     */
     private void checkTables(Predicate<TableIdentifier> owns) {
         Queue<Changed> tables = new ConcurrentLinkedQueue<>(checks.unchecked());
         warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), SEARCHES_AT_ONCE), tables), rest -> {
@@ -131,7 +134,8 @@ public final class Janitor {
         List<Dropped> due = all.stream()
                 .filter(table -> table.isDue(ledger) && (!table.purge() || table.atMillis() < horizon))
                 .toList();
-        // Other nodes' tables too, or one that is about to be purged would keep the files that it shares.
+        // Drops of other nodes' tables are made final too, since a table that is about to be purged would otherwise
+        // keep the files that it shares.
         run(due.stream().filter(table -> !table.isFinal(ledger.rows())).toList(), deleter::makeFinal);
         List<Dropped> own =
                 due.stream().filter(table -> owns.test(table.name())).toList();

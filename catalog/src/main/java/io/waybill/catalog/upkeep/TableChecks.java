@@ -72,7 +72,7 @@ public final class TableChecks {
     private final Waits waits;
     private final Map<Long, CompletableFuture<Finding>> running = new ConcurrentHashMap<>();
 
-    /** By table. While that one file is still gone, another search would be wasted. */
+    /** By table, what its last search missed. While that one file is still gone, another search would be wasted. */
     private final Cache<Long, Failure> failures = Caffeine.newBuilder()
             .maximumSize(MAX_REMEMBERED)
             .executor(Runnable::run)
@@ -115,8 +115,9 @@ public final class TableChecks {
     }
 
     /**
-     * The same with 503, which leaves the commit's key free for when the file is back. A node that lags may let a commit
-     * through, but the table stays unchecked, so that hides nothing from a load.
+     * Returns once a commit's tables are checked. If one lacks a file the commit gets 503, which leaves its key free
+     * for when the file is back. A node that lags may let a commit through, but the table stays unchecked, so that
+     * hides nothing from a load.
      */
     public void beforeCommit(List<TableIdentifier> names) {
         // The pipeline catches up before it takes a name to be free, and would then find a table that is just back.

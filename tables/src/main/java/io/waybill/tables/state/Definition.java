@@ -145,7 +145,7 @@ public final class Definition {
         return metadata;
     }
 
-    /** The same, with every schema that Iceberg's builder needs in order to apply these updates. */
+    /** The {@link #metadata()} with every schema that Iceberg's builder needs in order to apply these updates. */
     public TableMetadata metadataFor(List<MetadataUpdate> updates) {
         Set<Integer> needed = new TreeSet<>(Set.of(metadata.currentSchemaId()));
         for (MetadataUpdate update : updates) {
@@ -218,7 +218,7 @@ public final class Definition {
         return fields;
     }
 
-    /** The same, less the earlier schemas if there are {@linkplain #hasManySchemas many}. */
+    /** The {@link #fields()} without the earlier schemas, if there are {@linkplain #hasManySchemas many}. */
     List<Segment> briefFields() {
         return briefFields;
     }

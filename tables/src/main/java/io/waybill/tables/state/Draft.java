@@ -32,7 +32,14 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
-/** The next version of a table while a commit builds it. It keeps the table consistent; its callers decide what is allowed. */
+/**
+ * The next version of a table while a change builds it. The owner makes one for each attempt, under the table's lock,
+ * and others to look at that are never proposed. Its edits gather in an {@link Overlay} and reach the ledger only in a
+ * command that requires the base version, so a draft that loses changes no row.
+ *
+ * <p>{@link #finish} completes the version and checks the {@link VersionInvariants}: no counter falls, and no snapshot
+ * expires under a ref. A draft keeps the table consistent, and its callers decide what is allowed.
+ */
 public final class Draft {
     /** A node's clock that is further ahead of the ledger's time is taken for wrong. */
     private static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
@@ -412,7 +419,10 @@ public final class Draft {
         return table;
     }
 
-    /** It goes by the catalog's clock, since DuckDB takes a version that is dated ahead for one that it may not see yet. */
+    /**
+     * The version's {@code last-updated-ms}. It goes by the catalog's clock, since DuckDB takes a version that is dated
+     * ahead for one that it may not see yet.
+     */
     private long updatedAtMillis(boolean changed) {
         long own = adoptedFile != null ? Math.min(adoptedAtMillis, timeMillis) : changed ? timeMillis : 0;
         return Longs.max(own, base.updatedAtMillis(), newestEntryMillis - MAX_LOG_LEAD_MILLIS);

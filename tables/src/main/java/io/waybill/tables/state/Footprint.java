@@ -24,7 +24,7 @@ public final class Footprint {
     /** Stands for any directory: a table is entered here until its manifests have been read. */
     private static final String UNKNOWN = "?";
 
-    /** The same for good: the table has a list or manifest that the catalog cannot read. */
+    /** Stands for any directory for good: the table has a list or manifest that the catalog cannot read. */
     private static final String UNREADABLE = "!";
 
     /** Stands for unregistered tables that shared a directory. They live on elsewhere, so nothing is deleted there. */
@@ -184,7 +184,7 @@ public final class Footprint {
         return directories(new Overlay(rows, List.of()), tableId);
     }
 
-    /** The same, with those that its undecided commits bring. */
+    /** The directories under which a table is entered, with those that its undecided commits bring. */
     public static List<String> directories(Overlay rows, long tableId) {
         List<String> directories = new ArrayList<>();
         Packer prefix = RowKind.FOOTPRINT.of(tableId);
@@ -217,7 +217,7 @@ public final class Footprint {
         return tablesIn(rows, directory, 1).stream().anyMatch(id -> id != tableId);
     }
 
-    /** That no table has had files in a directory or below it. */
+    /** The condition that no table has had files in a directory or below it. */
     public static Condition isUnused(String directory) {
         return new Condition.Empty(below(directory).pack(), below(directory).packEnd());
     }

@@ -12,7 +12,8 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The small row that every commit rewrites: the table's pointer.
+ * The small row that every commit rewrites: the table's pointer. A command that makes a version requires the head that
+ * it was built on, by {@link #isCurrent}, so of two commits on one base at most one lands.
  *
  * @param stamp drawn at random by the attempt that made this version, since a number alone could be another owner's
  * @param definedAt the version that last changed the definition

@@ -99,7 +99,7 @@ public final class MetadataFiles {
         }
     }
 
-    /** The same, as a stream. */
+    /** A metadata file's JSON as a stream, decompressed if the file is gzip. */
     public static InputStream open(byte[] file) throws IOException {
         return isGzip(file) ? new GZIPInputStream(new ByteArrayInputStream(file)) : new ByteArrayInputStream(file);
     }

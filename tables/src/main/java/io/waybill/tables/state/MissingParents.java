@@ -28,7 +28,7 @@ final class MissingParents {
         }
     }
 
-    /** For a parent that may have several children. */
+    /** Bars a parent's id for good, since it may have several children and one child's expiry cannot free it. */
     static void keep(Lineage table, long parentId) {
         table.rows().put(key(table, parentId), FOR_GOOD);
     }

@@ -56,13 +56,13 @@ public final class Overlay {
         return find(new Key(true, ByteBuffer.wrap(key))) instanceof Edit.Note note ? note.value() : committed.note(key);
     }
 
-    /** For what is a row until it has {@linkplain #turnIntoNote a day left}. */
+    /** Reads a value that is a row until it has {@linkplain #turnIntoNote a day left}, and a note from then on. */
     byte @Nullable [] rowOrNote(byte[] key) {
         byte[] row = get(key);
         return row != null ? row : note(key);
     }
 
-    /** Returns the row, if there was one. */
+    /** Turns a row into a note, which lapses in a day. Returns the row, or null if there was none. */
     byte @Nullable [] turnIntoNote(byte[] key) {
         byte[] row = get(key);
         if (row != null) {

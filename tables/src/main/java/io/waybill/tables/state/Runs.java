@@ -94,7 +94,10 @@ public final class Runs {
                                 last.number() > run.number() && receiptOf(run.numbered(last.number()), headId) != null);
     }
 
-    /** That of a run's series, or {@link #NONE}. A Flink sink has one only from a register, and it counts checkpoints. */
+    /**
+     * The horizon of a run's series, or {@link #NONE}. A Flink sink has one only from a register, and it counts
+     * checkpoints.
+     */
     public long horizonOf(Run series) {
         Landing old = firstFormatsLast(series);
         return highest(series).stream()

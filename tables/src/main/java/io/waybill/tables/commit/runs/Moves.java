@@ -27,7 +27,7 @@ final class Moves {
     private final Set<String> cleared = new HashSet<>();
     private final Set<String> dropped = new HashSet<>();
 
-    /** Where it leaves each branch that it sets. */
+    /** The snapshot at which the request leaves each branch that it sets. */
     private final Map<String, Long> heads = new LinkedHashMap<>();
 
     private final Supplier<SetMultimap<Long, String>> destinations;
@@ -61,28 +61,28 @@ final class Moves {
         });
     }
 
-    /** The existing snapshot that it points a branch at before it adds its own, as a rollback does. */
+    /** The existing snapshot that the request points a branch at before it adds its own, as a rollback does. */
     @Nullable
     Long startOf(@Nullable String branch) {
         return startingPoints.get(branch);
     }
 
-    /** Whether it removes the branch first, as REPLACE TABLE does. */
+    /** Whether the request removes the branch first, as REPLACE TABLE does. */
     boolean clears(@Nullable String branch) {
         return cleared.contains(branch);
     }
 
-    /** Whether it leaves the branch removed, as when it publishes one of its own. */
+    /** Whether the request leaves the branch removed, as when it publishes one of its own. */
     boolean drops(String branch) {
         return dropped.contains(branch);
     }
 
-    /** The branches that it leaves with one of its snapshots, or with a cherry-pick of that. */
+    /** The branches that the request leaves with one of its snapshots, or with a cherry-pick of that. */
     Set<String> destinationsOf(Addition addition) {
         return destinations.get().get(addition.snapshotId());
     }
 
-    /** Whether it puts a snapshot on one branch, or stages one, that another then gets. */
+    /** Whether the request puts a snapshot on one branch, or stages one, that another then gets. */
     boolean feeds(@Nullable String from, @Nullable String to) {
         return !Objects.equals(from, to) && fed.get().containsEntry(from, to);
     }

@@ -144,7 +144,10 @@ public final class Repeats {
         }
     }
 
-    /** Those of the snapshots that have landed before, the last first. Refuses any that neither has nor may. */
+    /**
+     * Where the request's snapshots have landed before, the last first. Refuses the request if one of them has not
+     * landed and may not land now.
+     */
     public List<Earlier> earlier(Lineage table) {
         return additions.reversed().stream()
                 .map(addition -> earlier(table, addition))
