@@ -248,6 +248,38 @@ class HalfRunsTest extends OnOneTable {
     }
 
     @Test
+    void aRunOfOneSnapshotThatWasPickedIsDoneAfterItsWritersNextRunHasExpired() {
+        table.newAppend().commit();
+        long base = table.currentSnapshot().snapshotId();
+        long first = lands(1);
+        moveMain(base);
+        long second = lands(2);
+        table.refresh();
+        table.manageSnapshots().cherrypick(first).commit();
+        long pick = table.currentSnapshot().snapshotId();
+        expire(List.of(first, second));
+
+        isDone(run(1), pick);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only its parent would show that the picked snapshot is the whole run, so the rerun cannot be told",
+            withExceptions = AssertionError.class)
+    void aRunOfOneSnapshotThatWasPickedIsDoneThoughItsParentHadExpired() {
+        table.newAppend().commit();
+        long base = table.currentSnapshot().snapshotId();
+        long first = lands(1);
+        moveMain(base);
+        table.newAppend().commit();
+        expire(List.of(base));
+        table.refresh();
+        table.manageSnapshots().cherrypick(first).commit();
+
+        isDone(run(1), table.currentSnapshot().snapshotId());
+    }
+
+    @Test
     void aPartThatAnEarlierReleaseDidNotRecordIsNotMadeTwice() {
         Snapshot last = inTwoSnapshots(1);
         forgetRecords("in part");
