@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -110,6 +111,47 @@ class ValidatedCommitsTest {
         table.newAppend().appendFile(fresh).commit();
 
         assertThat(send(commit).status()).isEqualTo(422);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aRebuiltRowDeltaWhoseDeleteFileIsLiveInvitesNoCleanUp(int format) {
+        create(format);
+        DeleteFile deletes = catalog.newDeletes(old, false, format);
+        Supplier<ObjectNode> build = () -> with(
+                MERGE_ON_READ,
+                Prepared.of(table, it -> it.newRowDelta().addDeletes(deletes).commit()));
+        ObjectNode first = build.get();
+        ObjectNode second = build.get();
+        append(1);
+        assertLands(send(first));
+        catalog.failOver();
+
+        assertThat(send(second).status()).isIn(200, 422);
+        table.refresh();
+        assertThat(table.snapshots()).hasSize(3);
+    }
+
+    @Test
+    void aSecondVectorForOneFileIsRefusedWithoutAnyOption() {
+        create(3);
+        Supplier<ObjectNode> build = () -> with(
+                "{\"kind\": \"row-delta\"}",
+                Prepared.of(
+                        table,
+                        it -> it.newRowDelta()
+                                .addDeletes(catalog.newDeletes(old, false, 3))
+                                .commit()));
+        ObjectNode first = build.get();
+        ObjectNode second = build.get();
+        append(1);
+        assertLands(send(first));
+        catalog.failOver();
+
+        Reply reply = send(second);
+
+        assertThat(TestCatalog.text(reply)).contains(Checks.FAILED + "Found concurrently added DV");
+        assertThat(reply.status()).isEqualTo(400);
     }
 
     @Test

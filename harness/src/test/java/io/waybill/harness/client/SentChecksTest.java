@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.Lake;
 import io.waybill.client.transport.Answer;
 import io.waybill.client.transport.Attempt;
@@ -29,6 +30,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Our client leaves the validation of an overwrite or a row delta to the table's owner. Each has read one partition. */
 class SentChecksTest extends OnACluster {
@@ -180,6 +183,41 @@ class SentChecksTest extends OnACluster {
         whileHeld.set(() -> live.remove(append(0)));
 
         assertLands(overwrite, 409, 204);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRollbackToTheStartingSnapshotIsNotUndone(boolean ignoresChecks) {
+        catalogIgnoresChecks = ignoresChecks;
+        long start = table.currentSnapshot().snapshotId();
+        OverwriteFiles overwrite = copyOnWrite();
+        live.remove(append(0));
+        whileHeld.set(() -> {
+            observed.refresh();
+            observed.manageSnapshots().rollbackTo(start).commit();
+        });
+
+        overwrite.commit();
+
+        observed.refresh();
+        assertThat(Lake.live(observed, "main")).containsExactly(fresh.location());
+        assertThat(observed.currentSnapshot().parentId()).isEqualTo(start);
+    }
+
+    @Test
+    void aCherryPickedAppendThatWasStagedBeforeTheStartConflicts() {
+        DataFile staged = fileIn(0);
+        observed.refresh();
+        observed.newAppend().appendFile(staged).stageOnly().commit();
+        long stagedId = Iterables.getLast(observed.snapshots()).snapshotId();
+        append(1);
+        table.refresh();
+        OverwriteFiles overwrite = copyOnWrite();
+        whileHeld.set(() -> observed.manageSnapshots().cherrypick(stagedId).commit());
+        live.add(staged);
+
+        assertConflicts(overwrite);
+        assertThat(statuses).containsExactly(400);
     }
 
     private OverwriteFiles copyOnWrite() {
