@@ -82,6 +82,27 @@ load of about 100: two copy-on-write MERGEs took 23 s beside 1,267 appends, and 
 p99 was 994 and 191 ms, with nothing to compare it to. [hot-tables.md](../docs/hot-tables.md#a-slow-merge-amid-appends) has a run with slow blobs, in which
 a MERGE of 170 s passed some 10,000 appends. No MERGE of ten minutes has been run.
 
+## An attempt to break it
+
+A model that wrote none of this read the rules against Iceberg's source, and found no commit that lands where Iceberg's retry would refuse it.
+
+| Suspicion | What happened |
+| --- | --- |
+| A rollback to the starting snapshot makes the assertion true again, so the commit lands unchecked on its discarded parent | 409, because a snapshot's parent must be the head. That holds without the checks too. `SentChecksTest` |
+| A cherry-pick adds a file that was staged before the start | 400. `SentChecksTest` |
+| A value changes in JSON, or decodes to a class that Iceberg's test of ranges silently rejects | Right verdicts for 16 values, such as NaN, -0.0, null, UUID and fixed, by filter and by partition. Also after a column was widened and renamed. `CheckedLiteralsTest` |
+| A row delta that is built again conflicts with its own first landing, and a 400 makes its client delete a live delete file | No 400, and it lands once. `ValidatedCommitsTest` |
+| Two vectors for one file, with no option set | 400. `ValidatedCommitsTest` |
+| A resend is checked against its own snapshot after all nodes are killed | It got its original outcome. Tried once, and no test is kept |
+
+For 60 s on three nodes, pairs of writers raised counters in four tables of format 3, by overwrite, by vector and by partition overwrite.
+Appends, compactions and expiries ran beside them, and one node was killed halfway. Of those updates 5,450 landed, the owner refused 5,322
+and the client 46. Every counter equalled its acknowledgements. Equality deletes, `REPLACE TABLE` and the reuse of a search on another head were only read.
+
+The fault tests' checker does not prove that a 400 had a real cause. It accepts any snapshot after the asserted one, even one that no
+reply showed, and does not look at the file's partition. So an owner that refused every overtaken overwrite would pass it. It never
+asked the cause of a 409 either, and `ValidatedRacesTest` is what compares verdicts.
+
 ## Not done
 
 Transactions, and so Trino, stay strict. So does a Flink upsert that has a custom validator. Compactions keep their own, older rebase. The simulation sends no checks, though
