@@ -28,6 +28,9 @@ builds and their tests, with the upgrade tests. Each row is one run, and main ch
 | Busy, load 60 to 120 | 16 | 40 s | 13:46 | 178 min | `InstallTest` |
 | Busy, load 150 to 270 | 16 | 31 s | 17:05 | 178 min | None |
 | Busy, load about 160 | 16 | 42 s | 17:45 | 165 min | `RunbookTest`, and two classes that a commit had just broken |
+| Fresh clone, load up to 400 | 24 | 34 s | 21:38 | Not taken | Seven classes: two timeouts, three races with slow nodes, and two that a commit had just broken |
+| Fresh clone, load up to 190 | 16 | 33 s | 13:18 | Not taken | One job's wrapper got SIGKILL, though its tests passed. Probably outside scripts that ran beside it killed a process id that had been reused |
+| Fresh clone, beside `demo` and `faults` | 16 | Not taken | 9:58 | Not taken | None |
 
 The quiet runs used at most 41 GiB. The busy rows' CPU leaves out detached clusters.
 
