@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -59,6 +60,19 @@ class ValidatedCommitsTest {
         }
         assertReplaced();
         assertThat(table.currentSnapshot().addedDeleteFiles(catalog.io)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On such a table every 400 for a commit that names files becomes \"cannot tell\"",
+            withExceptions = AssertionError.class)
+    void aConflictOnATableOfOverADayIsCalledInvalid() {
+        create(2);
+        catalog.advance(Duration.ofHours(25));
+        ObjectNode commit = copyOnWrite();
+        DataFile rival = appendQuietly(0);
+
+        assertInvalid(send(commit), "Found conflicting files", rival);
     }
 
     @Test
