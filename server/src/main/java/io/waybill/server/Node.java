@@ -7,6 +7,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.waybill.catalog.Catalog;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -57,6 +58,7 @@ public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
     private static final Duration TIME_TO_FINISH = Duration.ofSeconds(15);
     private static final Duration SWEEP_PAUSE = Duration.ofSeconds(30);
+    private static final Duration NEGOTIATION_PAUSE = Duration.ofMillis(500);
 
     private final NodeConfig config;
     private final SecurityConfig security;
@@ -215,21 +217,21 @@ public final class Node implements AutoCloseable {
 
         storageProbe.start();
         liveness.start();
-        repeat(this::negotiateFormat);
-        Stream.of(Chore.values()).forEach(chore -> repeat(() -> catalog.sweep(chore, liveness::owns)));
+        repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
+        Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
 
-    private void repeat(Runnable work) {
+    private void repeat(Duration pause, Runnable work) {
         vertx.setTimer(
-                SWEEP_PAUSE.toMillis(),
+                pause.toMillis(),
                 _ -> Thread.startVirtualThread(() -> {
                     try {
                         if (liveness.isServing()) {
                             work.run();
                         }
                     } finally {
-                        repeat(work);
+                        repeat(pause, work);
                     }
                 }));
     }
@@ -238,7 +240,7 @@ public final class Node implements AutoCloseable {
         try {
             format.negotiate(memberIds());
         } catch (UnavailableException e) {
-            LOG.debug("The cluster's format is left for the next sweep", e);
+            LOG.debug("The cluster's format is left for the next try", e);
         }
     }
 

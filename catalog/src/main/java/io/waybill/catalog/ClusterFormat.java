@@ -1,8 +1,9 @@
-package io.waybill.server;
+package io.waybill.catalog;
 
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.files.Parallel;
 import java.util.Set;
@@ -10,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The version of the formats that every node writes, to the ledger and to its peers. It rises only when all members run
- * a release that knows a newer one. So a release that adds a format goes on writing the old one until {@link #current}
+ * a release that knows a newer one. So a release that adds a format goes on writing the old one until {@link #inForce}
  * says otherwise, and nodes can be upgraded one at a time.
  */
-final class ClusterFormat {
-    /** The newest format that this release knows. */
-    static final long NEWEST = 1;
+public final class ClusterFormat {
+    /** The newest format that this release knows. Releases up to 6335daf know only the first. */
+    public static final long NEWEST = 2;
 
     private static final long FIRST = 1;
     private static final byte[] IN_FORCE = new Packer().tag('V').pack();
@@ -24,20 +25,20 @@ final class ClusterFormat {
     private final String self;
     private final long newest;
 
-    ClusterFormat(Ledger ledger, String self, long newest) {
+    public ClusterFormat(Ledger ledger, String self, long newest) {
         this.ledger = ledger;
         this.self = self;
         this.newest = newest;
     }
 
-    long current() {
-        return read(ledger.rows().get(IN_FORCE));
+    /** The format never falls, so rows that are out of date can only say too little. */
+    public static long inForce(Rows rows) {
+        return read(rows.get(IN_FORCE));
     }
 
     /** Why this node must not serve, or null if it may. */
-    @Nullable
-    String problem() {
-        long current = current();
+    public @Nullable String problem() {
+        long current = inForce(ledger.rows());
         return current <= newest
                 ? null
                 : "The cluster writes format %d, but this release knows only up to %d. Install a newer release"
@@ -45,7 +46,7 @@ final class ClusterFormat {
     }
 
     /** Records what this node knows, and raises the format to the newest that all of these members know. */
-    void negotiate(Set<String> members) {
+    public void negotiate(Set<String> members) {
         Transaction transaction = new Transaction(ledger.rows());
         long shared = members.stream()
                 .mapToLong(id -> read(transaction.get(knownBy(id))))

@@ -1,4 +1,4 @@
-package io.waybill.server;
+package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,10 +12,10 @@ class ClusterFormatTest {
 
     @Test
     void risesOnlyOnceEveryMemberKnowsANewerOne() {
-        assertThat(start("n1", 3).current()).isEqualTo(1);
-        assertThat(start("n2", 2).current()).isEqualTo(1);
-        assertThat(start("n3", 3).current()).isEqualTo(2);
-        assertThat(start("n2", 3).current()).isEqualTo(3);
+        assertThat(inForceAfterStarting("n1", 3)).isEqualTo(1);
+        assertThat(inForceAfterStarting("n2", 2)).isEqualTo(1);
+        assertThat(inForceAfterStarting("n3", 3)).isEqualTo(2);
+        assertThat(inForceAfterStarting("n2", 3)).isEqualTo(3);
     }
 
     @Test
@@ -23,13 +23,18 @@ class ClusterFormatTest {
         start("n1", 2);
         assertThat(start("n1", 1).problem()).isNull();
         start("n2", 2);
-        assertThat(start("n3", 2).current()).isEqualTo(1);
+        assertThat(inForceAfterStarting("n3", 2)).isEqualTo(1);
 
         start("n1", 2);
 
         ClusterFormat downgraded = start("n1", 1);
-        assertThat(downgraded.current()).isEqualTo(2);
+        assertThat(ClusterFormat.inForce(ledger.rows())).isEqualTo(2);
         assertThat(downgraded.problem()).contains("format 2", "up to 1");
+    }
+
+    private long inForceAfterStarting(String node, long newest) {
+        start(node, newest);
+        return ClusterFormat.inForce(ledger.rows());
     }
 
     private ClusterFormat start(String node, long newest) {
