@@ -108,12 +108,18 @@ asked the cause of a 409 either, and `ValidatedRacesTest` is what compares verdi
 Transactions, and so Trino, stay strict. So does a Flink upsert that has a custom validator. Compactions keep their own, older rebase. The simulation sends no checks, though
 the fault tests' overwrites through our client do.
 
-## Open: a conflict on an old table is "cannot tell"
+## A conflict on an old table was "cannot tell"
 
 The first benchmark of everything together, at 0.4 of the peak with slow blobs, counted 3, 7 and 5 of the Java client's overwrites as given up, each with
 `CannotTellException`. 6335daf had none. Two rules that were built side by side meet here: a failed validation is a 400, and on a table that is registered or over
 a day old a 400 for a commit with files becomes "cannot tell". The tests of validation all used new tables.
-`ValidatedCommitsTest.aConflictOnATableOfOverADayIsCalledInvalid` shows that answer; that it is the benchmark's case is inferred.
+That was safe, but a job that retries on `ValidationException` no longer did.
 
-It is safe, but a job that retries on `ValidationException` no longer does. Two cures are untried: judge a failed validation's files by the census, as a 409's are,
-or have the client throw a `ValidationException` that cleans nothing up.
+| Option | Outcome |
+| --- | --- |
+| The client throws a `ValidationException` that cleans nothing up | Not possible. That class is a `CleanableFailure`, on which Spark deletes its data files |
+| Answer 409 on old tables, and let the client validate | Not built. It ends in the same clean-up, after the slow validation that this feature removes |
+| Judge the files exactly as a 409's | Not enough. A 409 lets a writer keep a file that it removes and adds again, since it will retry. This refusal is final |
+| Require that no note knows a file, and that the branch's census lacks it | Chosen. It is stricter than the 409 that 6335daf gave, and costs no read that the commit had not made |
+
+As after a 409, a file that only another ref has had for over a day is not seen.

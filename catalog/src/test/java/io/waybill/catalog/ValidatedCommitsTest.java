@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -63,9 +62,6 @@ class ValidatedCommitsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "On such a table every 400 for a commit that names files becomes \"cannot tell\"",
-            withExceptions = AssertionError.class)
     void aConflictOnATableOfOverADayIsCalledInvalid() {
         create(2);
         catalog.advance(Duration.ofHours(25));
@@ -73,6 +69,25 @@ class ValidatedCommitsTest {
         DataFile rival = appendQuietly(0);
 
         assertInvalid(send(commit), "Found conflicting files", rival);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConflictInvitesNoCleanUpOfAFileThatHasBeenLiveForOverADay(boolean removesItToo) {
+        create(2);
+        DataFile again = removesItToo ? old : append(0);
+        catalog.advance(Duration.ofHours(25));
+        ObjectNode commit = with(
+                COPY_ON_WRITE,
+                Prepared.of(
+                        table,
+                        it -> it.newOverwrite().deleteFile(old).addFile(again).commit()));
+        appendQuietly(0);
+
+        Reply reply = send(commit);
+
+        assertThat(TestCatalog.text(reply)).contains("CannotTellException", Checks.FAILED, again.location());
+        Lake.assertHolds(table, live);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.waybill.tables;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import io.waybill.protocol.Checks;
 import io.waybill.protocol.Problem;
 import java.util.List;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ public final class Refusal extends RuntimeException {
     private final transient @Nullable Receipt original;
     private final boolean lostRace;
     private @Nullable String missingFile;
+    private boolean failedValidation;
 
     private Refusal(Problem problem, String message, @Nullable Receipt original, boolean lostRace) {
         super(Ascii.truncate(message, MAX_MESSAGE_CHARS, "..."), null, false, false);
@@ -47,6 +49,13 @@ public final class Refusal extends RuntimeException {
     /** A conflict that only means someone else was quicker, which earns the writer a turn. */
     public static Refusal lostRace(String message) {
         return new Refusal(Problem.CONFLICT, message, null, true);
+    }
+
+    /** A conflict that no other try can win, since the checks that came with the commit forbid it. */
+    public static Refusal failedValidation(String message) {
+        Refusal refusal = badRequest(Checks.FAILED + message);
+        refusal.failedValidation = true;
+        return refusal;
     }
 
     /**
@@ -104,6 +113,10 @@ public final class Refusal extends RuntimeException {
     /** Whether clients delete their files at this status. */
     public boolean invitesCleanUp() {
         return problem.status() < Problem.TOO_LARGE.status();
+    }
+
+    public boolean isFailedValidation() {
+        return failedValidation;
     }
 
     public boolean isLostRace() {

@@ -309,11 +309,16 @@ public final class Repeats {
                 // What is wrong with a question would only puzzle the client's user.
                 FileGuard.requireUnseen(
                         table, files.added(), followsConflict ? Refusal.conflict("The commit has failed") : otherwise);
-                if (!followsConflict && !files.added().isEmpty()) {
+                if (otherwise.isFailedValidation()) {
+                    // A 409 would end in the same clean-up, once the writer had validated, so the branch's census
+                    // decides.
+                    requireNoneLive(table, head, files.added(), otherwise, ledger.now());
+                } else if (!followsConflict && !files.added().isEmpty()) {
                     FileGuard.requireAllNoted(table, otherwise, ledger);
                 }
             } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
-                requireNoneReplaced(table, files.added(), otherwise, ledger.now());
+                // Iceberg's library sends a replacement of the table again unchanged, so a 409 would gain it nothing.
+                requireNoneLive(table, table.headOf(SnapshotRef.MAIN_BRANCH), files.added(), otherwise, ledger.now());
             }
         }
         if (otherwise.problem() != Problem.CONFLICT && !statisticsFiles.isEmpty()) {
@@ -331,16 +336,14 @@ public final class Repeats {
                 && addition.files().get().added().indexOf("") == 0;
     }
 
-    /**
-     * Refuses with a 422 a replacement of the table whose files are live on main. Iceberg's library sends a replacement
-     * again unchanged, so a 409 would gain it nothing.
-     */
-    private static void requireNoneReplaced(Lineage table, List<String> files, Refusal conflict, long nowMillis) {
+    /** Refuses with a 422 a commit that will not be built again, if a head has one of its files, even one that it moves. */
+    private static void requireNoneLive(
+            Lineage table, @Nullable Long headId, List<String> files, Refusal otherwise, long nowMillis) {
         try {
-            FileGuard.requireNew(table, table.headOf(SnapshotRef.MAIN_BRANCH), files, Set.of(), nowMillis);
+            FileGuard.requireNew(table, headId, files, Set.of(), nowMillis);
         } catch (Refusal live) {
-            // This is no repeat: the files have landed, but the replacement has not.
-            throw Refusal.cannotTell(conflict.reason() + ". " + live.reason());
+            // This is no repeat: the files have landed, but the rest of the commit has not.
+            throw Refusal.cannotTell(otherwise.reason() + ". " + live.reason());
         }
     }
 

@@ -2,7 +2,6 @@ package io.waybill.tables.commit.validation;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.protocol.Checks;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.validation.Rivals.Remover;
 import io.waybill.tables.commit.validation.Rivals.Rival;
@@ -140,7 +139,7 @@ final class ConflictSearch {
         } else if (author.isSubjectTo(rule) && rule.concerns(file)) {
             String found = "%s: %s, in snapshot %d".formatted(rule.complaint(), entry.path(), author.id());
             if (rule.isFinal()) {
-                conflict.compareAndSet(null, Refusal.badRequest(Checks.FAILED + found));
+                conflict.compareAndSet(null, Refusal.failedValidation(found));
             } else {
                 doubt.set(Doubt.of(found));
             }
