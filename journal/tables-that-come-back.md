@@ -67,3 +67,16 @@ Not measured: a million files, real S3, whose pages of a listing are slower than
 - A load before the takeover expires what is broken then, so files must be brought back before engines are let in.
 - A search that storage fails starts again from the beginning, and one that a register began is not continued.
 - Nodes of 6335daf do not know the row's negative value. Until all are upgraded, one of them may serve a table that a newer one undropped, or registered unchecked.
+
+## The row that 6335daf wrote
+
+That release wrote the same row, with the same time, once it had found main's list and manifests, and looked for data files at each load. So after
+an upgrade a table that it had refused passed for searched, and was served.
+
+| Option | Outcome |
+| --- | --- |
+| Tell operators to repair such tables first | What the manual did. A note is no fix |
+| Delete the rows when the store is migrated | A node that is not yet upgraded writes them again |
+| Add a byte to what a search writes | Chosen. An old node compares whole values, so it mends such a table again and writes its own, which costs one more search |
+
+A cluster that was restored at any time in the past therefore searches all its tables once after the upgrade. That was not timed again: it is the work of the restore above.

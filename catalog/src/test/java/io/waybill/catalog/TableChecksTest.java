@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that comes back is served only after one search, which no request waits long for. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -82,9 +81,6 @@ class TableChecksTest extends OnOneTable {
 
     /** That release wrote this row once it had found main's list and manifests, and looked for data files at each load. */
     @Test
-    @ExpectedToFail(
-            value = "The row that 6335daf wrote after a restore passes for that of a search",
-            withExceptions = AssertionError.class)
     void aRestoredTableThatTheLastReleaseRefusedForLackOfDataStaysRefusedAfterTheUpgrade() {
         catalog.io.deleteFile(live.location());
         Ledger restored = restore(catalog.io);
@@ -93,6 +89,8 @@ class TableChecksTest extends OnOneTable {
         restored.propose(new Command(null, List.of(), List.of(mended))).join();
 
         assertThat(load()).isEqualTo(422);
+        catalog.io.addFile(live.location(), new byte[1]);
+        assertThat(load()).isEqualTo(200);
     }
 
     @Test

@@ -4,12 +4,15 @@ import com.google.common.primitives.Longs;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * The row that says whether a table's files have been searched since it came back. It holds the time of the restore
  * after which they were, so a restore leaves every table unchecked without writing a row. An undrop or a register writes
  * a negative number. In a cluster that was never restored, a table without the row is checked.
+ *
+ * <p>Earlier releases wrote the bare time without having looked for data files, so only a time with a flag after it counts.
  */
 public final class CheckRow {
     private CheckRow() {}
@@ -20,11 +23,11 @@ public final class CheckRow {
 
     public static boolean isChecked(Ledger ledger, long tableId) {
         byte[] row = ledger.rows().get(key(tableId));
-        return (row == null ? 0 : Longs.fromByteArray(row)) == ledger.restoredAtMillis();
+        return row == null ? ledger.restoredAtMillis() == 0 : Arrays.equals(row, checked(ledger));
     }
 
     public static byte[] checked(Ledger ledger) {
-        return Longs.toByteArray(ledger.restoredAtMillis());
+        return new Packer().fixed(ledger.restoredAtMillis()).flag(true).pack();
     }
 
     /** @param sinceMillis tells this return from an earlier one, whose search must not count */
