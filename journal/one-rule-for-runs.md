@@ -58,3 +58,20 @@ in the seeded model of `RerunsTest`. In 120 seeds of 250 steps no run landed twi
 [reruns.md](reruns.md) records that refusing forgotten runs once blocked "every night since" after a rollback to last month's tag. That is so again, now with an
 honest answer and a remedy: another number, or another writer's name. A request that rolls back and redoes a run needs two commits. The rerun of a run that was published by several cherry-picks is no longer called done. A Flink job that counts from 1 again under the same id, after a register, needs a new id.
 What no record can show is in [the limits](../docs/limits.md#what-the-guards-cannot-know).
+
+## Picks that an earlier release recorded
+
+6335daf recorded a pick of a run's last snapshot as the run, with no piece. While the pick is retained its summary gives it away. Once it had expired,
+a branch that also had the first part was told "done", though a snapshot between them was missing.
+
+| Option | Outcome |
+| --- | --- |
+| No expired run of several snapshots is done | Not built. It refuses the ordinary rerun of every such run, for ever |
+| The first part and the last snapshot must have landed in one version | Not built. One transaction can pick both, and a register gives all snapshots one version |
+| A flag in the landing | No room: old nodes rewrite those bytes, and each field of the highest landing means something to them |
+| **A derived run that says that the writer itself made the last snapshot** | Chosen. Only runs with parts get one. It stays out of the snapshot's origin, from which an old node would copy it to a pick |
+
+The price is that a sound run of several snapshots from an earlier release gets "cannot tell" once it has expired.
+
+The opposite mistake had the same cause, a fact that was read from a snapshot which may expire. A pick counted as a piece if its source's parent was gone.
+But a run lands in one commit, and the source's ordinal shows whether it was the first of its commit, so that needed no new record.

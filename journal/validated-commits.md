@@ -62,9 +62,9 @@ over 256 KB and must be split is still read under the lock, as in any rebase.
 - Two tests of withdrawn keys made an overwrite lose to an empty append. It now lands, so they use a custom validator to keep it strict.
 - Keeping every copied manifest in memory, for any rebase, changed the order of reads in the simulation. Seed 100 then met a case in the
   rule for runs, with no checks in it: the rerun of a one-snapshot run got "cannot tell" where the checker wants "done", after its snapshot and that of
-  the writer's next run, which also moved the branch, had expired. The answer is safe, and **that case is open**. Only validated commits keep their copies now,
+  the writer's next run, which also moved the branch, had expired. The answer is safe. Only validated commits keep their copies now,
   so other commits run as before. To see it again, make the `contents.put` in `ManifestRebaser.copy` unconditional. In that seed the run had been rolled back and cherry-picked.
-  `HalfRunsTest.aRunOfOneSnapshotThatWasPickedIsDoneThoughItsParentHadExpired` shows one way to that answer; whether it is the seed's is not established.
+  `HalfRunsTest.aRunOfOneSnapshotThatWasPickedIsDoneThoughItsParentHadExpired` shows one way to that answer, which is [now closed](one-rule-for-runs.md#picks-that-an-earlier-release-recorded); whether it was the seed's is not established.
 
 ## Measured
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch has a run of several snapshots only if it has the last of them, and cannot take it on top of a part. */
 class HalfRunsTest extends OnOneTable {
@@ -229,20 +229,56 @@ class HalfRunsTest extends OnOneTable {
         assertCannotTell(run(1));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "An earlier release recorded such a pick as the whole run, and its snapshot has expired",
-            withExceptions = AssertionError.class)
-    void aRunThatAnEarlierReleasePickedWithoutItsMiddleSnapshotIsNotDone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunThatAnEarlierReleasePickedWithoutItsMiddleSnapshotIsNotDone(boolean inOneCommit) {
         land(Prepared.of(table, draft -> IntStream.range(0, 3).forEach(_ -> append(draft, 1, "audit"))));
         List<Long> parts = SnapshotUtil.ancestorIds(table.snapshot("audit"), table::snapshot);
         table.newAppend().commit();
-        table.manageSnapshots().cherrypick(parts.get(2)).commit();
-        table.manageSnapshots().cherrypick(parts.get(0)).commit();
+        for (List<Long> sources : Lists.partition(List.of(parts.get(2), parts.get(0)), inOneCommit ? 2 : 1)) {
+            land(Prepared.of(
+                    table,
+                    draft -> sources.forEach(
+                            id -> draft.manageSnapshots().cherrypick(id).commit())));
+        }
         long pick = table.currentSnapshot().snapshotId();
         table.newAppend().commit();
         expire(List.of(pick));
         forgetRecords("picked alone");
+
+        assertCannotTell(run(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunOfSeveralSnapshotsIsDoneDaysAfterTheyHaveExpired(boolean registeredAgain) {
+        Snapshot last = inTwoSnapshots(1);
+        table.newAppend().commit();
+        expire(List.of(last.parentId(), last.snapshotId()));
+        catalog.advance(Duration.ofHours(60));
+        if (registeredAgain) {
+            registerAgain();
+        }
+
+        isDone(run(1), last.snapshotId());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunWhoseLastSnapshotWasPickedAfterItsFirstHadExpiredIsNotDone(boolean registeredAgain) {
+        long base = table.currentSnapshot().snapshotId();
+        Snapshot last = land(Prepared.of(table, draft -> IntStream.range(0, 2).forEach(_ -> append(draft, 1, "audit"))))
+                .snapshot();
+        table.newAppend().commit();
+        expire(List.of(base, last.parentId()));
+        if (registeredAgain) {
+            registerAgain();
+        }
+        table.refresh();
+        // The pick itself may be refused.
+        var _ = commit(Prepared.of(
+                table,
+                draft -> draft.manageSnapshots().cherrypick(last.snapshotId()).commit()));
 
         assertCannotTell(run(1));
     }
@@ -263,9 +299,6 @@ class HalfRunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only its parent would show that the picked snapshot is the whole run, so the rerun cannot be told",
-            withExceptions = AssertionError.class)
     void aRunOfOneSnapshotThatWasPickedIsDoneThoughItsParentHadExpired() {
         table.newAppend().commit();
         long base = table.currentSnapshot().snapshotId();

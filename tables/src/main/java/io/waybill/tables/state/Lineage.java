@@ -93,6 +93,12 @@ public final class Lineage {
         return rows.get(key(snapshotId)) != null;
     }
 
+    /** Whether a snapshot is known to be the first that its commit added. A table's very first may be a register's. */
+    public boolean beganItsCommit(long snapshotId) {
+        Landed landed = landed(snapshotId);
+        return landed != null && landed.serial > 1 && landed.ordinal == Entry.firstOrdinalOf(landed.receipt.version());
+    }
+
     /** A snapshot that the table still has. */
     public @Nullable SnapshotInfo snapshot(@Nullable Long snapshotId) {
         Entry entry = snapshotId == null ? null : entry(snapshotId);

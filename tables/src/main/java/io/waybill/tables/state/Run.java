@@ -23,6 +23,7 @@ public record Run(Kind kind, String principal, String name, long number) {
     private static final String PART = "\0 (in part)";
 
     private static final String PIECE = "\0 (picked alone)";
+    private static final String WHOLE = "\0 (made whole)";
 
     static Run read(Unpacker in) {
         return readSeries(in).numbered(in.number());
@@ -68,6 +69,15 @@ public record Run(Kind kind, String principal, String name, long number) {
      */
     public Run piece() {
         return new Run(kind, principal, name + PIECE, number);
+    }
+
+    /**
+     * The run that is recorded beside a writer's where the writer itself made the last of several snapshots. Once that
+     * snapshot has expired, nothing else tells it from an earlier release's cherry-pick, which has no {@link #piece}. It is
+     * in no {@link Origin}, since every release gives a cherry-pick the runs of its source's.
+     */
+    public Run whole() {
+        return new Run(kind, principal, name + WHOLE, number);
     }
 
     /** Whether it stands for some of a run's snapshots, as a {@link #part} or a {@link #piece}. */

@@ -148,6 +148,9 @@ public final class Runs {
                 && landings.stream().anyMatch(landing -> refs.anyBranchHas(landing.place()))) {
             raiseHorizon(run, run.number());
             var _ = rows.turnIntoNote(key(run));
+            if (run.kind() == Run.Kind.WRITER) {
+                var _ = rows.turnIntoNote(key(run.whole()));
+            }
         }
     }
 

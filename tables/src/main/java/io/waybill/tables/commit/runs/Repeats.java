@@ -380,6 +380,7 @@ public final class Repeats {
         Long checkpoint = RunRule.checkpointIn(summary);
         for (Run run : origin.runs()) {
             new Runs(table).record(run, snapshotId);
+            new RunRule(table, null).recordIfWhole(run, snapshotId, summary);
             if (run.kind() == Run.Kind.FLINK && checkpoint != null) {
                 RunHandover.noteCheckpoint(table, run, checkpoint);
             }

@@ -56,11 +56,18 @@ final class RunRule {
         if (run.kind() != Run.Kind.WRITER) {
             return;
         }
-        // Earlier releases recorded no pieces, so their picks are judged by what the snapshots and parts still show.
+        // Earlier releases recorded no pieces, so a landing that is not known to be the writer's own may be a pick.
         SnapshotInfo last = table.snapshot(receipt.snapshotId());
-        boolean mayLackAPart = last == null ? receiptOf(run.part()) == null : !isNamedBy(run, last);
-        if (!surelyLacks(run.piece()) || (mayLackAPart && mayHaveParts(run))) {
+        boolean mayBePicked = last == null ? receiptOf(run.whole()) == null : !isNamedBy(run, last.summary());
+        if (!surelyLacks(run.piece()) || (mayBePicked && mayHaveParts(run))) {
             throw Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
+        }
+    }
+
+    /** Keeps what {@link #requireWhole} needs to know of a snapshot that completes a run, for when that has expired. */
+    void recordIfWhole(Run run, long snapshotId, Map<String, String> summary) {
+        if (isNamedBy(run, summary) && mayHaveParts(run)) {
+            runs.record(run.whole(), snapshotId);
         }
     }
 
@@ -148,12 +155,12 @@ final class RunRule {
             return snapshot == null;
         }
         SnapshotInfo parent = table.snapshot(snapshot.parentId());
-        return parent == null || isNamedBy(run, parent);
+        return parent == null ? !table.beganItsCommit(snapshot.id()) : isNamedBy(run, parent.summary());
     }
 
     /** A cherry-pick does not name its source's run. */
-    private static boolean isNamedBy(Run run, SnapshotInfo snapshot) {
-        return run.equals(WriterSequence.runIn(snapshot.summary(), run.principal()));
+    private static boolean isNamedBy(Run run, Map<String, String> summary) {
+        return run.equals(WriterSequence.runIn(summary, run.principal()));
     }
 
     private void requireLacking(Run run) {
