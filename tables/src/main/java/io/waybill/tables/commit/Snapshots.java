@@ -137,7 +137,7 @@ public final class Snapshots {
                 timeOf(draft, parent == null ? null : parent.snapshot()),
                 Summaries.under(
                         parent == null ? null : parent.snapshot(), sent, created, list.size() - created, replaced),
-                manifests.newLocation(table, "snap"),
+                manifests.newListLocation(table, sent.id()),
                 schemaOf(draft, sent, content.isOnHead()),
                 formatVersion >= 3 ? draft.nextRowId() : null,
                 addedRows,
@@ -159,7 +159,7 @@ public final class Snapshots {
                 sent.sequenceNumber(),
                 sent.timestampMillis(),
                 sent.summary(),
-                manifests.newLocation(draft.definition(), "snap"),
+                manifests.newListLocation(draft.definition(), sent.id()),
                 sent.schemaId(),
                 sent.firstRowId(),
                 sent.addedRows(),

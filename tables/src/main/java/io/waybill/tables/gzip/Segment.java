@@ -11,42 +11,49 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32;
 import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
-/** A piece of text as byte-aligned deflate blocks that depend on nothing before them. */
+/** A piece of text as byte-aligned deflate blocks, which can be joined to others without compressing again. */
 public final class Segment {
-    public static final Segment COMMA = plain(",");
-    public static final Segment END_LIST = plain("]");
-
     private static final byte[] HEADER = {0x1F, (byte) 0x8B, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, (byte) 0xFF};
     private static final short LAST_BLOCK = 3;
     private static final int TRAILER_BYTES = Short.BYTES + 2 * Integer.BYTES;
     private static final int MAX_STORED_BLOCK = 0xFFFF;
     private static final int STORED_HEADER = 5;
 
-    /** On snapshots it is as quick as level 1, and smaller. Level 6 saves another seventh for twice the time. */
-    private static final int LEVEL = 2;
+    private static final byte[] NOTHING = {};
+    private static final AtomicLong MADE = new AtomicLong();
 
+    /** Shorter text that stands alone hardly shrinks. */
+    private static final int LEAST_COMPRESSED_BYTES = 256;
+
+    public static final Segment COMMA = plain(",");
+    public static final Segment END_LIST = plain("]");
+
+    private final long id = MADE.incrementAndGet();
     private final byte[] blocks;
+    private final byte[] before;
     private final int length;
     private final int crc;
     private final int crcShift;
 
-    private Segment(byte[] blocks, int length, int crc) {
+    private Segment(byte[] blocks, byte[] before, int length, int crc) {
         this.blocks = blocks;
+        this.before = before;
         this.length = length;
         this.crc = crc;
         this.crcShift = Crc.shiftFor(length);
     }
 
-    private static Segment of(byte[] blocks, byte[] text) {
+    private static Segment of(byte[] blocks, byte[] before, byte[] text) {
         CRC32 checksum = new CRC32();
         checksum.update(text);
-        return new Segment(blocks, text.length, (int) checksum.getValue());
+        return new Segment(blocks, before, text.length, (int) checksum.getValue());
     }
 
     /** The text of a file that {@link #gzip} made, without inflating it. Null for any other file. */
@@ -60,7 +67,7 @@ public final class Segment {
             return null;
         }
         int crc = trailer.getInt();
-        return new Segment(Arrays.copyOfRange(file, HEADER.length, end), trailer.getInt(), crc);
+        return new Segment(Arrays.copyOfRange(file, HEADER.length, end), NOTHING, trailer.getInt(), crc);
     }
 
     public static Segment plain(String text) {
@@ -77,18 +84,31 @@ public final class Segment {
                 .putShort((short) text.length)
                 .putShort((short) ~text.length)
                 .put(text);
-        return of(block.array(), text);
+        return of(block.array(), NOTHING, text);
     }
 
     public static Segment compressed(byte[] text) {
-        try (Deflater deflater = new Deflater(LEVEL, true)) {
-            deflater.setInput(text);
-            // Room for text that does not compress, so that one call finishes.
-            byte[] blocks = new byte[text.length + text.length / 8 + 64];
-            int size = deflater.deflate(blocks, 0, blocks.length, Deflater.SYNC_FLUSH);
-            checkState(size < blocks.length);
-            return of(Arrays.copyOf(blocks, size), text);
-        }
+        return text.length < LEAST_COMPRESSED_BYTES ? plain(text) : after(NOTHING, text);
+    }
+
+    /** Compressed against other text, which must come just before it wherever it is {@linkplain #gzip joined}. */
+    public static Segment after(byte[] before, byte[] text) {
+        return of(Deflaters.deflate(before, text), before, text);
+    }
+
+    /** The same for text that is soon replaced, where time counts for more than size. */
+    public static Segment quicklyAfter(byte[] before, byte[] text) {
+        return before.length + text.length > QuickDeflater.MAX_BYTES
+                ? after(before, text)
+                : of(QuickDeflater.deflate(before, text), before, text);
+    }
+
+    public byte[] before() {
+        return before;
+    }
+
+    public boolean standsAlone() {
+        return before.length == 0;
     }
 
     public byte[] text() {
@@ -96,6 +116,9 @@ public final class Segment {
             return Arrays.copyOfRange(blocks, STORED_HEADER, blocks.length);
         }
         try (Inflater inflater = new Inflater(true)) {
+            if (!standsAlone()) {
+                inflater.setDictionary(before);
+            }
             inflater.setInput(blocks);
             byte[] text = new byte[length];
             checkState(inflater.inflate(text) == length);
@@ -118,17 +141,19 @@ public final class Segment {
     /** One gzip member, which every reader accepts, holding the segments' text in order. It shares their bytes. */
     public static Content gzip(List<Segment> segments) {
         List<byte[]> chunks = new ArrayList<>(segments.size() + 2);
+        long[] ids = new long[segments.size() + 2];
         chunks.add(HEADER);
         int crc = 0;
         int length = 0;
         for (Segment segment : segments) {
+            ids[chunks.size()] = segment.id;
             chunks.add(segment.blocks);
             crc = Crc.multiply(crc, segment.crcShift) ^ segment.crc;
             length += segment.length;
         }
         ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
         chunks.add(trailer.putShort(LAST_BLOCK).putInt(crc).putInt(length).array());
-        return Content.of(chunks);
+        return Content.of(chunks, ids);
     }
 
     /** The segments' text in order, inflated as it is read. */

@@ -34,6 +34,8 @@ public final class Manifests {
 
     private final Warehouse warehouse;
     private final RandomGenerator random;
+    private final String listPrefix;
+    private final AtomicLong lists;
     private final Parents parents;
     /**
      * By the identity of a list's entry, which only those hold who build on the draft that brought the manifest in. A writer
@@ -44,6 +46,8 @@ public final class Manifests {
     public Manifests(Warehouse warehouse, RandomGenerator random, long cacheBytes) {
         this.warehouse = warehouse;
         this.random = random;
+        this.listPrefix = "/wb-snap-" + HexFormat.of().toHexDigits((int) random.nextLong());
+        this.lists = new AtomicLong(random.nextLong());
         this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5);
         this.recent = CacheBuilder.newBuilder()
                 .weakKeys()
@@ -174,6 +178,15 @@ public final class Manifests {
         HexFormat hex = HexFormat.of();
         return table.metadataDirectory() + "/wb-" + kind + "-" + hex.toHexDigits(random.nextLong())
                 + hex.toHexDigits((int) random.nextLong()) + ".avro";
+    }
+
+    /**
+     * The same for a manifest list. Every reply repeats these names and random digits do not compress, so they count up from
+     * a random start. The snapshot's id, which a reply holds anyway, keeps apart two copies of one process's memory.
+     */
+    public String newListLocation(Definition table, long snapshotId) {
+        return table.metadataDirectory() + listPrefix + HexFormat.of().toHexDigits(lists.incrementAndGet()) + "-"
+                + Long.toUnsignedString(snapshotId) + ".avro";
     }
 
     public static boolean isCatalogs(String location) {

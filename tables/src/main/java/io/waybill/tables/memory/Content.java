@@ -20,6 +20,14 @@ public interface Content {
     /** The arrays that it keeps on this node's heap. Others may share them, so nobody changes them. */
     List<byte[]> chunks();
 
+    /**
+     * Tells one of its {@link #chunks} from all other bytes in this process, so that another node can say that it has
+     * them. It is zero for a chunk that has no id, and for all if the chunks are not simply its bytes in order.
+     */
+    default long idOfChunk(int index) {
+        return 0;
+    }
+
     /** Reading may block, past the first piece. */
     InputStream open();
 
@@ -40,7 +48,31 @@ public interface Content {
     }
 
     static Content of(List<byte[]> chunks) {
-        record Chunks(List<byte[]> chunks, long length) implements Content {
+        return of(chunks, new long[chunks.size()]);
+    }
+
+    static Content of(List<byte[]> chunks, long[] ids) {
+        long sum = 0;
+        for (byte[] chunk : chunks) {
+            sum += chunk.length;
+        }
+        long length = sum;
+        return new Content() {
+            @Override
+            public long length() {
+                return length;
+            }
+
+            @Override
+            public List<byte[]> chunks() {
+                return chunks;
+            }
+
+            @Override
+            public long idOfChunk(int index) {
+                return ids[index];
+            }
+
             @Override
             public InputStream open() {
                 return concatenate(chunks, chunk -> chunk);
@@ -50,12 +82,7 @@ public interface Content {
             public byte[] bytes() {
                 return chunks.size() == 1 ? chunks.getFirst() : Bytes.concat(chunks.toArray(byte[][]::new));
             }
-        }
-        long length = 0;
-        for (byte[] chunk : chunks) {
-            length += chunk.length;
-        }
-        return new Chunks(chunks, length);
+        };
     }
 
     /** The bytes of some parts, each made when the reader gets to it. */

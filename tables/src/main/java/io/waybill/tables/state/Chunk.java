@@ -6,41 +6,103 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Neighbouring entries, joined by commas. A chunk is compressed once, and later versions share it. */
-record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment) {
-    /** Text that is shorter goes out uncompressed. */
-    static final int SMALL_BYTES = 8 << 10;
+/**
+ * Neighbouring entries, joined by commas. A chunk is compressed once, and later versions share it.
+ *
+ * <p>Entries resemble their neighbours, so a chunk is compressed against the ending of the one before it. It then starts
+ * with the comma between them, and is valid only after that ending. A chunk that was compressed alone has no such comma.
+ *
+ * @param ends where each entry ends in the text
+ * @param ending the last bytes of the text
+ */
+record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment, byte[] ending) {
+    /** A longer dictionary than the last two entries gained nothing. */
+    private static final int ENDING_ENTRIES = 2;
 
-    /** Small chunks are joined at this length, which compresses a third better. */
-    private static final int LARGE_BYTES = 64 << 10;
+    private static final int MAX_ENDING_BYTES = 2 << 10;
 
-    /** Cuts entries into large chunks as they come, so that only compressed history stays in memory. */
+    /** A chunk is full when it reaches either number. */
+    enum Size {
+        /** For a list's two ends, which commits change. */
+        SMALL(6 << 10, 16),
+        /** For the rest: it has fewer code tables, and finds the last entry of each kind of writer. */
+        LARGE(64 << 10, 256);
+
+        private final int bytes;
+        private final int entries;
+
+        Size(int bytes, int entries) {
+            this.bytes = bytes;
+            this.entries = entries;
+        }
+
+        boolean isReachedBy(long textBytes, int count) {
+            return textBytes >= bytes || count >= entries;
+        }
+    }
+
+    /** Builds a run of chunks in which each is valid where it stands. Only compressed history stays in memory. */
     static final class Cutter {
-        private final List<Chunk> chunks = new ArrayList<>();
+        private final List<Chunk> chunks;
         private final List<Entry> open = new ArrayList<>();
         private long openBytes;
 
+        Cutter() {
+            this(List.of());
+        }
+
+        private Cutter(List<Chunk> start) {
+            this.chunks = new ArrayList<>(start);
+        }
+
         void add(Entry entry) {
-            open.add(entry);
-            openBytes += entry.json().length;
-            if (openBytes >= LARGE_BYTES) {
-                seal();
+            add(entry, Size.LARGE);
+        }
+
+        /** Adds a whole chunk, which is compressed again only if it has lost the ending that it relies on. */
+        void add(Chunk chunk) {
+            seal();
+            if (chunk.mayFollow(lastOf(chunks))) {
+                chunks.add(chunk);
+            } else {
+                addRemains(chunk, chunk.entries());
             }
+        }
+
+        /** Adds what is left of a chunk. A front that was cut will be cut again, so it is made cheap to cut. */
+        void addRemains(Chunk chunk, List<Entry> entries) {
+            if (chunks.isEmpty() && !chunk.isLarge() && entries.size() < chunk.size()) {
+                chunks.add(passing(null, entries));
+                return;
+            }
+            Size size = chunks.isEmpty() ? Size.SMALL : Size.LARGE;
+            entries.forEach(entry -> add(entry, size));
+            seal();
         }
 
         List<Chunk> finish() {
-            if (!open.isEmpty()) {
-                seal();
-            }
+            seal();
             return chunks;
         }
 
+        private void add(Entry entry, Size size) {
+            open.add(entry);
+            openBytes += entry.json().length;
+            if (size.isReachedBy(openBytes, open.size())) {
+                seal();
+            }
+        }
+
         private void seal() {
-            chunks.add(of(open));
-            Reservation.take(chunks.getLast().weight());
-            open.clear();
-            openBytes = 0;
+            if (!open.isEmpty()) {
+                chunks.add(lasting(lastOf(chunks), open));
+                Reservation.take(chunks.getLast().weight());
+                open.clear();
+                openBytes = 0;
+            }
         }
     }
 
@@ -48,37 +110,67 @@ record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment) {
     static List<Chunk> extend(List<Chunk> chunks, List<Entry> entries) {
         int start = chunks.size();
         long bytes = Entry.length(entries);
-        while (start > 0 && bytes < LARGE_BYTES && chunks.get(start - 1).length() < LARGE_BYTES) {
+        int count = entries.size();
+        while (start > 0
+                && !Size.LARGE.isReachedBy(bytes, count)
+                && !chunks.get(start - 1).isLarge()) {
             bytes += chunks.get(--start).length();
+            count += chunks.get(start).size();
         }
-        int kept = bytes < LARGE_BYTES ? chunks.size() : start;
-        Cutter cutter = new Cutter();
-        cutter.chunks.addAll(chunks.subList(0, kept));
+        int kept = Size.LARGE.isReachedBy(bytes, count) ? start : chunks.size();
+        Cutter cutter = new Cutter(chunks.subList(0, kept));
         chunks.subList(kept, chunks.size()).forEach(chunk -> chunk.entries().forEach(cutter::add));
         entries.forEach(cutter::add);
         return cutter.finish();
     }
 
-    static Chunk of(List<Entry> entries) {
-        long[] ordinals = new long[entries.size()];
-        long[] snapshotIds = new long[entries.size()];
-        int[] ends = new int[entries.size()];
-        ByteBuffer text = ByteBuffer.allocate(Math.toIntExact(Entry.length(entries)) + entries.size() - 1);
-        for (int i = 0; i < ends.length; i++) {
+    static @Nullable Chunk lastOf(List<Chunk> chunks) {
+        return chunks.isEmpty() ? null : chunks.getLast();
+    }
+
+    /** @param previous the chunk that it will follow, if that is known */
+    private static Chunk lasting(@Nullable Chunk previous, List<Entry> entries) {
+        return of(previous, entries, Segment::after);
+    }
+
+    /** For entries that the next commit will change. */
+    static Chunk passing(@Nullable Chunk previous, List<Entry> entries) {
+        return of(previous, entries, Segment::quicklyAfter);
+    }
+
+    /** For entries that are read once and not sent. */
+    static Chunk uncompressed(List<Entry> entries) {
+        return of(null, entries, (_, text) -> Segment.plain(text));
+    }
+
+    private static Chunk of(@Nullable Chunk previous, List<Entry> entries, BiFunction<byte[], byte[], Segment> encode) {
+        int start = previous == null ? 0 : 1;
+        int count = entries.size();
+        long[] ordinals = new long[count];
+        long[] snapshotIds = new long[count];
+        int[] ends = new int[count];
+        ByteBuffer out = ByteBuffer.allocate(Math.toIntExact(start + Entry.length(entries) + count - 1));
+        for (int i = 0; i < count; i++) {
             Entry entry = entries.get(i);
-            if (i > 0) {
-                text.put((byte) ',');
+            if (i > 0 || start > 0) {
+                out.put((byte) ',');
             }
             ordinals[i] = entry.ordinal();
             snapshotIds[i] = entry.snapshotId();
-            ends[i] = text.put(entry.json()).position();
+            ends[i] = out.put(entry.json()).position();
         }
-        byte[] bytes = text.array();
+        byte[] text = out.array();
+        int endingStart = count > ENDING_ENTRIES ? ends[count - ENDING_ENTRIES - 1] + 1 : start;
         return new Chunk(
                 ordinals,
                 snapshotIds,
                 ends,
-                bytes.length < SMALL_BYTES ? Segment.plain(bytes) : Segment.compressed(bytes));
+                encode.apply(previous == null ? new byte[0] : previous.ending, text),
+                Arrays.copyOfRange(text, Math.max(endingStart, text.length - MAX_ENDING_BYTES), text.length));
+    }
+
+    boolean mayFollow(@Nullable Chunk previous) {
+        return segment.standsAlone() || (previous != null && Arrays.equals(previous.ending, segment.before()));
     }
 
     int size() {
@@ -93,26 +185,38 @@ record Chunk(long[] ordinals, long[] snapshotIds, int[] ends, Segment segment) {
         return ordinals[size() - 1];
     }
 
-    /** Of its entries' text, without the commas. */
-    private int length() {
-        return ends[size() - 1] - (size() - 1);
-    }
-
     static long weigh(List<Chunk> chunks) {
-        return chunks.stream().mapToLong(Chunk::weight).sum();
+        long weight = 0;
+        for (Chunk chunk : chunks) {
+            weight += chunk.weight();
+        }
+        return weight;
     }
 
     long weight() {
-        return 160 + 20L * size() + segment.size();
+        return 240 + 20L * size() + segment.size() + ending.length;
     }
 
     List<Entry> entries() {
         byte[] text = segment.text();
         List<Entry> entries = new ArrayList<>(size());
         for (int i = 0; i < size(); i++) {
-            entries.add(new Entry(
-                    ordinals[i], snapshotIds[i], Arrays.copyOfRange(text, i == 0 ? 0 : ends[i - 1] + 1, ends[i])));
+            int start = i == 0 ? start() : ends[i - 1] + 1;
+            entries.add(new Entry(ordinals[i], snapshotIds[i], Arrays.copyOfRange(text, start, ends[i])));
         }
         return entries;
+    }
+
+    private boolean isLarge() {
+        return Size.LARGE.isReachedBy(length(), size());
+    }
+
+    private int start() {
+        return segment.standsAlone() ? 0 : 1;
+    }
+
+    /** Of its entries' text, without the commas. */
+    private int length() {
+        return segment.length() - start() - (size() - 1);
     }
 }

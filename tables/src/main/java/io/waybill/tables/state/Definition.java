@@ -80,7 +80,7 @@ public final class Definition {
         this.territory = Territory.of(metadata);
         this.metadataDirectory = LocationUtil.stripTrailingSlash(
                 metadata.property(TableProperties.WRITE_METADATA_LOCATION, metadata.location() + "/metadata"));
-        Collections.addAll(fields, Segment.plain(settings), SCHEMAS);
+        Collections.addAll(fields, Segment.compressed(settings.getBytes(UTF_8)), SCHEMAS);
         schemas.values().forEach(schema -> Collections.addAll(fields, schema.segment(), Segment.COMMA));
         fields.set(fields.size() - 1, Segment.END_LIST);
         Segment current = requireNonNull(schemas.get(currentId)).segment();

@@ -2,6 +2,7 @@ package io.waybill.tables.state;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
+import io.waybill.tables.Invariant;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Reservation;
 import java.util.ArrayList;
@@ -33,6 +34,9 @@ public final class HistoryList {
     private final long chunkWeight;
     private final List<Entry> tail;
     private final int size;
+
+    /** The first reply that needs it makes it, and versions that leave this list alone share it. */
+    private volatile @Nullable Segment compressedTail;
 
     private HistoryList(
             @Nullable UnreadHistory unread, List<Chunk> chunks, long chunkWeight, List<Entry> tail, int size) {
@@ -89,7 +93,7 @@ public final class HistoryList {
     }
 
     long weight() {
-        return (unread == null ? 0 : unread.weight()) + chunkWeight + Entry.weigh(tail);
+        return (unread == null ? 0 : unread.weight()) + chunkWeight + Entry.weigh(tail) * 5 / 4;
     }
 
     /** The newest entry stays in the tail, since it is the one most asked for. */
@@ -97,9 +101,14 @@ public final class HistoryList {
         if (entries.isEmpty()) {
             return this;
         }
-        List<Entry> open = new ArrayList<>(tail);
+        if (unread != null && unread.isRead()) {
+            List<Chunk> all = allChunks();
+            return new HistoryList(null, all, Chunk.weigh(all), tail, size).plus(entries);
+        }
+        List<Entry> open = new ArrayList<>(tail.size() + entries.size());
+        open.addAll(tail);
         open.addAll(entries);
-        if (Entry.length(open) - open.getLast().json().length < Chunk.SMALL_BYTES) {
+        if (!Chunk.Size.SMALL.isReachedBy(Entry.length(open) - open.getLast().json().length, open.size() - 1)) {
             return new HistoryList(unread, chunks, chunkWeight, open, size + entries.size());
         }
         List<Chunk> sealed = Chunk.extend(chunks, open.subList(0, open.size() - 1));
@@ -174,6 +183,9 @@ public final class HistoryList {
 
     /** The entries of the snapshots that refs point to, looking from the newest, where they usually are. */
     HistoryList named(Set<Long> snapshotIds) {
+        if (!tail.isEmpty() && snapshotIds.equals(Set.of(tail.getLast().snapshotId()))) {
+            return EMPTY.plus(List.of(tail.getLast()));
+        }
         Predicate<Entry> wanted = entry -> snapshotIds.contains(entry.snapshotId());
         NavigableSet<Entry> found = new TreeSet<>(Comparator.comparingLong(Entry::ordinal));
         Stream.concat(tail.stream(), unread == null ? Stream.empty() : unread.named().stream())
@@ -192,15 +204,27 @@ public final class HistoryList {
 
     /** Adds the array's elements, without its brackets. */
     void renderTo(List<Segment> out) {
+        Chunk previous = null;
         for (Chunk chunk : allChunks()) {
-            out.add(chunk.segment());
-            out.add(Segment.COMMA);
+            Invariant.check(chunk.mayFollow(previous), "A chunk follows the text that it was compressed against");
+            renderTo(out, previous, chunk.segment());
+            previous = chunk;
         }
         if (!tail.isEmpty()) {
-            out.add(Chunk.of(tail).segment());
-        } else if (size > 0) {
-            out.removeLast();
+            Segment last = compressedTail;
+            if (last == null) {
+                last = Chunk.passing(previous, tail).segment();
+                compressedTail = last;
+            }
+            renderTo(out, previous, last);
         }
+    }
+
+    private static void renderTo(List<Segment> out, @Nullable Chunk previous, Segment next) {
+        if (previous != null && next.standsAlone()) {
+            out.add(Segment.COMMA);
+        }
+        out.add(next);
     }
 
     /** Rows cannot be read backwards, so this starts ever further back until it has enough. */
@@ -233,15 +257,19 @@ public final class HistoryList {
 
     /** The entries of these chunks and of the tail that pass a test. */
     private HistoryList keep(Iterable<Chunk> candidates, LongPredicate test) {
-        List<Chunk> kept = new ArrayList<>();
+        Chunk.Cutter cutter = new Chunk.Cutter();
         for (Chunk chunk : candidates) {
-            long count = Arrays.stream(chunk.ordinals()).filter(test).count();
+            int count = 0;
+            for (long ordinal : chunk.ordinals()) {
+                count += test.test(ordinal) ? 1 : 0;
+            }
             if (count == chunk.size()) {
-                kept.add(chunk);
+                cutter.add(chunk);
             } else if (count > 0) {
-                kept.add(Chunk.of(retain(chunk.entries(), test)));
+                cutter.addRemains(chunk, retain(chunk.entries(), test));
             }
         }
+        List<Chunk> kept = cutter.finish();
         List<Entry> open = retain(tail, test);
         return new HistoryList(
                 null,

@@ -19,8 +19,11 @@ public final class MetadataJson {
     private static final long BYTES_PER_REF = 55;
     private static final long COPIES_OF_TEXT = 5;
     private static final Segment CLOSE = Segment.plain("}");
+    private static final Segment END = Segment.plain("]}");
+
+    /** Each also ends the list before it. */
     private static final List<Segment> LIST_STARTS = Stream.of(ListKind.values())
-            .map(kind -> Segment.plain(",\"" + kind.field() + "\":["))
+            .map(kind -> Segment.plain((kind.ordinal() == 0 ? "" : "]") + ",\"" + kind.field() + "\":["))
             .toList();
 
     private MetadataJson() {}
@@ -108,7 +111,7 @@ public final class MetadataJson {
     /** The small fields come first, so that a reader who wants only those can stop early. */
     private static List<Segment> render(
             TableState table, List<Segment> definition, Function<ListKind, HistoryList> lists) {
-        List<Segment> out = new ArrayList<>();
+        List<Segment> out = new ArrayList<>(32);
         long forRefs = table.refs().keySet().stream()
                 .mapToLong(name -> COPIES_OF_TEXT * (name.length() + BYTES_PER_REF))
                 .sum();
@@ -120,9 +123,8 @@ public final class MetadataJson {
         for (ListKind kind : ListKind.values()) {
             out.add(LIST_STARTS.get(kind.ordinal()));
             lists.apply(kind).renderTo(out);
-            out.add(Segment.END_LIST);
         }
-        out.add(CLOSE);
+        out.add(END);
         return out;
     }
 

@@ -21,7 +21,8 @@ final class UnreadHistory {
     /** A guess, until it is read. */
     private static final long BYTES_PER_ENTRY = 120;
 
-    private static final int PAGE_BYTES = 64 << 10;
+    /** A page then fits in one stored block, and so is not compressed. */
+    private static final int PAGE_BYTES = 48 << 10;
 
     private final Ledger ledger;
     private final long tableId;
@@ -112,7 +113,7 @@ final class UnreadHistory {
                 page(Math.max(ordinal, firstStored)),
                 page -> !page.isEmpty(),
                 page -> page(page.getLast().ordinal() + 1));
-        return Stream.concat(front.stream(), pages.map(Chunk::of));
+        return Stream.concat(front.stream(), pages.map(Chunk::uncompressed));
     }
 
     /** With only the entries that pass a test, as all do after the ordinal {@code last}. */

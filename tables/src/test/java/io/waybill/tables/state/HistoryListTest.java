@@ -49,11 +49,29 @@ class HistoryListTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {30, 100, 700})
+    void staysNearTheSizeOfOneGzipStreamWhileItsFrontExpires(int kept) {
+        Random random = new Random(kept);
+        String shape = random.longs(30).mapToObj(Long::toHexString).collect(joining("\",\""));
+        HistoryList list = HistoryList.EMPTY;
+        for (long n = 0; n < 3L * kept; n++) {
+            byte[] json = (n + shape + random.nextLong() + shape + random.nextLong()).getBytes(UTF_8);
+            list = list.plus(List.of(new Entry(n, n, json))).from(n + 1 - kept);
+        }
+        List<Segment> rendered = new ArrayList<>();
+        list.renderTo(rendered);
+        assertThat(Segment.gzip(rendered).length())
+                .isLessThan(Segment.compressed(Segment.join(rendered).bytes()).size() * 4L / 3);
+    }
+
     private static List<Entry> entries(long first, int count, Random random) {
         return LongStream.range(first, first + count)
                 .mapToObj(n -> {
                     int length = random.nextInt(200) == 0 ? 70_000 : random.nextInt(1500);
-                    return new Entry(n, n, (n + "x".repeat(length)).getBytes(UTF_8));
+                    // Alike but not equal, so that a chunk after the wrong neighbour would read differently.
+                    String words = ("word" + random.nextInt(4)).repeat(length / 5);
+                    return new Entry(n, n, (n + words).getBytes(UTF_8));
                 })
                 .toList();
     }
@@ -62,9 +80,12 @@ class HistoryListTest {
         List<Segment> rendered = new ArrayList<>();
         list.renderTo(rendered);
         assertThat(list.size()).isEqualTo(expected.size());
-        assertThat(new String(Segment.join(rendered).bytes(), UTF_8))
-                .isEqualTo(expected.stream()
-                        .map(it -> new String(it.json(), UTF_8))
-                        .collect(joining(",")));
+        String text = expected.stream().map(it -> new String(it.json(), UTF_8)).collect(joining(","));
+        assertThat(new String(Segment.join(rendered).bytes(), UTF_8)).isEqualTo(text);
+        assertThat(gunzip(Segment.gzip(rendered).bytes())).isEqualTo(text);
+    }
+
+    private static String gunzip(byte[] file) {
+        return new String(MetadataFiles.text("list", file), UTF_8);
     }
 }

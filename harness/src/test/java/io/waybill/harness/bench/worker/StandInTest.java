@@ -247,7 +247,7 @@ class StandInTest {
                 .replaceAll("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}", "UUID")
                 // Iceberg numbers the manifests that it rewrites in parallel as its threads happen to run.
                 .replaceAll("-m\\d+\\.avro", "-mN.avro")
-                .replaceAll("(wb-\\w+)-\\p{XDigit}+", "$1-ID")
+                .replaceAll("(wb-\\w+)-[\\p{XDigit}-]+", "$1-ID")
                 .replaceAll("\\d{12,}", "ID")
                 .replaceAll("(manifest_length\": |total-duration\":)\\d+", "$1N");
     }

@@ -1,0 +1,134 @@
+package io.waybill.tables.gzip;
+
+import com.google.common.primitives.Bytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * Deflates a few entries that the next commit will change, several times as fast as zlib does. It takes the first long
+ * match that it finds, and uses the fixed codes of RFC 1951, so there are no code tables to build or to send.
+ */
+final class QuickDeflater {
+    /** Deflate looks back this far, so in a text of this length any match may be used. */
+    static final int MAX_BYTES = 32 << 10;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    /** Shorter strings, such as the starts of Iceberg's field names, too often lead to the wrong field. */
+    private static final int HASHED_BYTES = 12;
+
+    private static final int LEAST_MATCH = 3;
+    private static final int MOST_MATCH = 257;
+    private static final int FIXED_BLOCK = 0b010;
+    private static final int END_OF_BLOCK = 256;
+
+    private final byte[] in;
+    private final int hashBits;
+    private final short[] lastSeen;
+    private byte[] out = new byte[512];
+    private int size;
+    private long bits;
+    private int bitCount;
+
+    private QuickDeflater(byte[] in) {
+        this.in = in;
+        this.hashBits = Math.clamp(highestBit(in.length) - 1, 8, 11);
+        this.lastSeen = new short[1 << hashBits];
+    }
+
+    /** As {@link Deflaters#deflate}. */
+    static byte[] deflate(byte[] before, byte[] text) {
+        return new QuickDeflater(Bytes.concat(before, text)).from(before.length);
+    }
+
+    private byte[] from(int start) {
+        int lastHashed = in.length - HASHED_BYTES;
+        for (int at = 0; at < start && at <= lastHashed; at++) {
+            lastSeen[hash(at)] = (short) at;
+        }
+        put(FIXED_BLOCK, 3);
+        int at = start;
+        while (at < in.length) {
+            int length = 0;
+            int earlier = 0;
+            if (at <= lastHashed) {
+                int slot = hash(at);
+                earlier = lastSeen[slot];
+                lastSeen[slot] = (short) at;
+                length = earlier < at ? commonLength(earlier, at) : 0;
+            }
+            if (length >= LEAST_MATCH) {
+                putMatch(length, at - earlier);
+                at += length;
+            } else {
+                putSymbol(in[at++] & 0xFF);
+            }
+        }
+        putSymbol(END_OF_BLOCK);
+        // An empty stored block, which ends on a byte.
+        put(0, 3);
+        put(0, -bitCount & 7);
+        put(0xFFFF0000L, 32);
+        return Arrays.copyOf(out, size);
+    }
+
+    private int hash(int at) {
+        long mixed = (long) LONGS.get(in, at) * 31 + (long) LONGS.get(in, at + HASHED_BYTES - Long.BYTES);
+        return (int) ((mixed * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - hashBits));
+    }
+
+    private int commonLength(int earlier, int at) {
+        int most = Math.min(MOST_MATCH, in.length - at);
+        int differsAt = in[earlier] != in[at] ? 0 : Arrays.mismatch(in, earlier, earlier + most, in, at, at + most);
+        return differsAt < 0 ? most : differsAt;
+    }
+
+    /** Both numbers are written as a symbol for their highest bits, and then their other bits. */
+    private void putMatch(int length, int distance) {
+        int above = length - LEAST_MATCH;
+        int extra = Math.max(0, highestBit(above) - 2);
+        putSymbol(END_OF_BLOCK + 1 + 4 * extra + (above >> extra));
+        put(above & ((1 << extra) - 1), extra);
+
+        above = distance - 1;
+        extra = Math.max(0, highestBit(above) - 1);
+        putCode(2 * extra + (above >> extra), 5);
+        put(above & ((1 << extra) - 1), extra);
+    }
+
+    private static int highestBit(int value) {
+        return Integer.SIZE - 1 - Integer.numberOfLeadingZeros(value);
+    }
+
+    /** The table in section 3.2.6. */
+    private void putSymbol(int symbol) {
+        if (symbol < 144) {
+            putCode(0x30 + symbol, 8);
+        } else if (symbol < 256) {
+            putCode(0x190 + symbol - 144, 9);
+        } else if (symbol < 280) {
+            putCode(symbol - 256, 7);
+        } else {
+            putCode(0xC0 + symbol - 280, 8);
+        }
+    }
+
+    /** Codes start with their highest bit, and all other numbers with their lowest. */
+    private void putCode(int code, int length) {
+        put(Integer.reverse(code) >>> (Integer.SIZE - length), length);
+    }
+
+    private void put(long value, int length) {
+        if (size + Long.BYTES > out.length) {
+            out = Arrays.copyOf(out, 2 * out.length);
+        }
+        bits |= value << bitCount;
+        bitCount += length;
+        LONGS.set(out, size, bits);
+        size += bitCount >> 3;
+        bits >>>= bitCount & ~7;
+        bitCount &= 7;
+    }
+}
