@@ -32,6 +32,7 @@ import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
 import io.waybill.server.routing.CpuAdmission;
 import io.waybill.server.routing.Liveness;
+import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
@@ -115,7 +116,8 @@ public final class Node implements AutoCloseable {
                         catalog::isReplay,
                         CpuAdmission::threadsWaitForCores),
                 raft.messenger(),
-                limits.buffers());
+                limits.buffers(),
+                new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));

@@ -18,6 +18,7 @@ import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
 import io.waybill.server.routing.CpuAdmission;
 import io.waybill.server.routing.Liveness;
+import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
 import io.waybill.server.security.OpenGate;
 import java.io.IOException;
@@ -90,7 +91,8 @@ final class FakeNode implements Messenger, AutoCloseable {
                         request -> "decided".equals(request.caller().key()),
                         () -> busy),
                 this,
-                limits.buffers());
+                limits.buffers(),
+                new ReplyCache(() -> true));
         List<Route> routes = new IcebergApi(
                         router::route,
                         () -> CompletableFuture.completedFuture(

@@ -53,18 +53,20 @@ final class Peer {
         return load;
     }
 
-    CompletableFuture<Reply> forward(Request request) {
+    CompletableFuture<Reply> forward(Request request, ReplyCache cache) {
+        ReplyCache.Held held = cache.heldFor(request);
         Kind kind = request.body().length > LARGE_BYTES ? Kind.LARGE_REQUEST : Kind.REQUEST;
         long number = ThreadLocalRandom.current().nextLong();
-        CompletableFuture<byte[]> answer = messenger.ask(id, kind, Wire.pack(new Wire.Forward(number, request)));
+        CompletableFuture<byte[]> answer = messenger.ask(
+                id, kind, Wire.pack(new Wire.Forward(number, request, held == null ? null : held.offer())));
         var _ = request.abandoned().thenRun(() -> {
             if (!answer.isDone()) {
                 // In the request's lane, so as not to overtake it.
                 var _ = messenger.ask(id, kind, Wire.pack(new Wire.HangUp(number)));
             }
         });
-        return forwarded.add(answer.thenCompose(packed ->
-                supplyAsync(() -> Wire.reply(packed, this).with(Headers.OWNER, id), Threads.forSize(packed.length))));
+        return forwarded.add(answer.thenCompose(packed -> supplyAsync(
+                () -> Wire.reply(packed, held, this).with(Headers.OWNER, id), Threads.forSize(packed.length))));
     }
 
     /** The next piece of a reply in its outbox. */

@@ -36,6 +36,7 @@ public final class Router {
     private final Throttle throttle;
     private final BufferLimiter buffers;
     private final Outbox outbox = new Outbox();
+    private final ReplyCache replies;
     /** What to complete if the caller of a request that another node forwarded hangs up. */
     private final Map<Long, CompletableFuture<Void>> callers = new ConcurrentHashMap<>();
 
@@ -44,7 +45,9 @@ public final class Router {
             Function<Request, @Nullable TableIdentifier> routeOf,
             CpuAdmission catalog,
             Messenger messenger,
-            BufferLimiter buffers) {
+            BufferLimiter buffers,
+            ReplyCache replies) {
+        this.replies = replies;
         this.buffers = buffers;
         this.liveness = liveness;
         this.routeOf = routeOf;
@@ -79,7 +82,7 @@ public final class Router {
         Peer peer = liveness.peer(owner);
         CompletableFuture<Reply> first = peer == null
                 ? liveness.servedHere.add(catalog.enter(request))
-                : peer.forward(request)
+                : peer.forward(request, replies)
                         .thenCompose(
                                 reply -> fetchAhead(reply, request.operation().mutates()));
         return first.exceptionallyComposeAsync(
@@ -144,14 +147,14 @@ public final class Router {
         BufferLimiter.Share share = buffers.new Share();
         if (!share.grow(message.length)) {
             return CompletableFuture.completedFuture(
-                    Wire.pack(BufferLimiter.full().reply(), outbox, share::release));
+                    Wire.pack(BufferLimiter.full().reply(), null, outbox, share::release));
         }
         return CompletableFuture.completedFuture(message)
                 .thenApply(Wire::forward)
                 .thenCompose(forward -> serve(forward)
                         .thenApply(reply -> share.admit(
-                                reply, !forward.request().operation().mutates())))
-                .thenApply(reply -> Wire.pack(reply, outbox, share::release))
+                                reply, !forward.request().operation().mutates()))
+                        .thenApply(reply -> Wire.pack(reply, forward.offer(), outbox, share::release)))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         share.release();

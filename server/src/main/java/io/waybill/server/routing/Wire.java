@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Caller;
@@ -13,6 +14,7 @@ import io.waybill.ledger.Condition;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.memory.Content;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,18 +36,32 @@ final class Wire {
 
     private static final int HANG_UP = 127;
 
+    /** In place of the format for a request that starts with an {@link Offer}. */
+    private static final int OFFER = 126;
+
+    // How a reply's content is encoded.
+    private static final int PLAIN = 0;
+    private static final int GZIP = 1;
+    private static final int GZIP_DELTA = 2;
+
     private Wire() {}
 
-    /** @param id by which the sender may {@linkplain HangUp hang up} */
-    record Forward(long id, Request request) {}
+    /**
+     * @param id by which the sender may {@linkplain HangUp hang up}
+     * @param offer null unless the sender takes a {@link ReplyDelta}
+     */
+    record Forward(long id, Request request, @Nullable Offer offer) {}
 
     static byte[] pack(Forward forward) {
         Request request = forward.request;
         Caller caller = request.caller();
-        Packer out = new Packer()
-                .tag(FORMAT)
-                .fixed(forward.id)
-                .text(request.operation().name());
+        Packer out = new Packer(512 + request.body().length);
+        if (forward.offer != null) {
+            forward.offer.pack(out.tag(OFFER));
+        } else {
+            out.tag(FORMAT);
+        }
+        out.fixed(forward.id).text(request.operation().name());
         out.number(request.namespace().length());
         for (String level : request.namespace().levels()) {
             out.text(level);
@@ -68,7 +84,9 @@ final class Wire {
     }
 
     static Forward forward(byte[] packed) {
-        Unpacker in = open(packed);
+        boolean offers = packed[0] == OFFER;
+        Unpacker in = offers ? new Unpacker(ByteBuffer.wrap(packed).position(1)) : open(packed);
+        Offer offer = offers ? Offer.read(in) : null;
         long id = in.fixed();
         Operation operation = Operation.valueOf(in.text());
         String[] levels = new String[in.count()];
@@ -97,15 +115,25 @@ final class Wire {
                         caller,
                         relayed,
                         redriven,
-                        new CompletableFuture<>()));
+                        new CompletableFuture<>()),
+                offer);
     }
 
     /** A large reply's content goes in the outbox, which then calls release, so that it holds up no small one. */
-    static byte[] pack(Reply reply, Outbox outbox, Runnable release) {
+    static byte[] pack(Reply reply, @Nullable Offer offer, Outbox outbox, Runnable release) {
         Content content = reply.content();
-        Packer out = new Packer().number(reply.status()).flag(reply.gzipped());
+        boolean isDelta =
+                offer != null && reply.gzipped() && content.length() <= Outbox.PIECE_BYTES && ReplyDelta.suits(content);
+        Packer out = new Packer(offer == null ? 128 : 2048)
+                .number(reply.status())
+                .tag(isDelta ? GZIP_DELTA : reply.gzipped() ? GZIP : PLAIN);
         pack(out, reply.headers());
         out.number(content.length());
+        if (isDelta) {
+            release.run();
+            ReplyDelta.encode(content, requireNonNull(offer), out);
+            return out.pack();
+        }
         if (content.length() <= Outbox.PIECE_BYTES) {
             release.run();
             return Bytes.concat(out.pack(), content.bytes());
@@ -113,15 +141,16 @@ final class Wire {
         return out.fixed(outbox.keep(content.open(), release)).pack();
     }
 
-    static Reply reply(byte[] packed, Peer owner) {
+    static Reply reply(byte[] packed, ReplyCache.@Nullable Held held, Peer owner) {
         Unpacker in = new Unpacker(packed);
         int status = in.count();
-        boolean gzipped = in.flag();
+        int encoding = in.tag();
         Map<String, String> headers = map(in);
         long length = in.number();
-        Content content =
-                length <= Outbox.PIECE_BYTES ? Content.of(in.rest()) : new RemoteContent(owner, in.fixed(), length);
-        return new Reply(status, headers, content, gzipped);
+        Content content = encoding == GZIP_DELTA
+                ? Content.of(requireNonNull(held).complete(in, Math.toIntExact(length)))
+                : length <= Outbox.PIECE_BYTES ? Content.of(in.rest()) : new RemoteContent(owner, in.fixed(), length);
+        return new Reply(status, headers, content, encoding != PLAIN);
     }
 
     /** Asks for the next piece of a reply, or says that no more is wanted. */
