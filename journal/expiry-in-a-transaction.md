@@ -61,8 +61,28 @@ A tester then showed that a rerun which has deleted those files can be such an u
 
 - A snapshot keeps numbers that a commit to another branch has taken meanwhile. Only `REPLACE TABLE` gets that far, and on a plain catalog it would erase the other commit.
 - A file that expired steps both added and compacted leaves no entry if a later step drops that manifest. The guard then does not know it.
-- If an expired compaction drops a needed delete file and a later step rewrites its output, nothing shows the loss on a cold node. The rows come back, as on a plain catalog.
-- Where the base's list is gone, its summary's totals stand in for it. A writer that has overstated them makes a sound transaction look as if it lost files, and it gets 409.
+- If an expired compaction drops a needed delete file and a later step rewrites its output, and a third drops that manifest, nothing shows the loss. The rows come back, as on a plain catalog.
+- A list that loses files lands if its base's list is gone and was never counted here.
+
+## What stands in for a deleted list
+
+At first the totals in the base's summary did. One writer's miscount stays in those for ever, and made a sound transaction get 409 and leave main unreadable.
+
+| Option | Result |
+| --- | --- |
+| Check nothing on a cold node | Not built. A list that does lose files would land or not by the state of a cache |
+| Put the totals right as each snapshot lands | Not built. It changes what writers sent, and nothing would tell such totals from a registered snapshot's |
+| **Keep the list's own count in the row that says where the snapshot landed** | Chosen. It is two numbers at the row's end, which old nodes ignore, and needs no read |
+
+## What the last manifests still show
+
+I had held that nothing shows a needed delete file's loss once a second compaction has rewritten the first one's output. That was wrong: the entry that marks
+that output as deleted keeps its sequence numbers. The check by summaries now also runs for each step with such entries, and counts as present the delete
+files that this step or a later one drops. Without that, a second compaction which applies the delete and then drops it would be refused.
+
+One more merging step drops that manifest too. `ExpiringExtrasTest.nothingThatIsLeftNamesAFileThatExpiredStepsAddedAndCompacted` shows that the file is then in neither the request nor any
+manifest that exists. To fail safe, a catalog would have to refuse every such transaction, which breaks sound tables, or every new file for a day. So those two cases are in
+[the limits](../docs/limits.md#what-an-expiry-in-a-transaction-hides).
 
 ## Evidence
 

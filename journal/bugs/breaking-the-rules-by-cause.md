@@ -27,9 +27,10 @@ snapshot, and the doubtful drop of a branch was refused after an expiry had dele
 - **Voiding the censuses after an unseen removal.** The file could then be added again at once. But so could one that an
   expired step had compacted, and that doubles rows.
 
-## Still open
+## Open then
 
-Each has a test in `ExpiringExtrasTest` that is expected to fail. They had been reasoned out before, and never run.
+Each has a test in `ExpiringExtrasTest`. They had been reasoned out before, and never run. The first and the last were
+[closed later](../expiry-in-a-transaction.md#what-stands-in-for-a-deleted-list), and the second is a limit.
 
 | Case | Against a plain catalog |
 | --- | --- |

@@ -5,10 +5,13 @@ import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.ImmutableGenericPartitionStatisticsFile;
@@ -16,6 +19,8 @@ import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A transaction whose expiry has deleted main's head must land, whatever else it does and whatever came before it. */
@@ -69,7 +74,6 @@ class ExpiringExtrasTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The base's totals stand in for its deleted list, and the 409 leaves main unreadable")
     void aTransactionLandsOnAColdNodeThoughItsBaseOverstatesItsTotal() {
         DataFile second = file(table);
         ObjectNode miscounted = Prepared.append(table, second).request();
@@ -81,6 +85,20 @@ class ExpiringExtrasTest extends OnOneTable {
         land(Prepared.of(table, this::append).then(ExpiringExtrasTest::expire));
 
         assertHolds(table, old, second, added);
+    }
+
+    @Test
+    void aListThatLosesAFileIsRefusedOnAColdNode() {
+        Prepared transaction = Prepared.append(table, added);
+        String list = transaction.snapshot().manifestListLocation();
+        transaction.then(ExpiringExtrasTest::expire);
+        AvroEdits.edit(catalog.io, list, List::removeLast);
+        catalog.failOver();
+
+        Reply reply = commit(transaction);
+
+        assertThat(reply.status()).isEqualTo(409);
+        assertThat(TestCatalog.text(reply)).contains("would lose or bring back files");
     }
 
     /** A job that names its files by their day writes the same path again. */
@@ -99,39 +117,83 @@ class ExpiringExtrasTest extends OnOneTable {
     @Test
     @ExpectedToFail("Only manifests that the expiry has deleted named the file, so no guard sees it")
     void aFileThatExpiredStepsAddedAndCompactedIsNotAddedAgain() {
-        DataFile output = file(table);
-        land(Prepared.of(table, this::append)
-                .then(draft -> compact(draft, added, output).commit())
-                .then(this::appendAnother)
-                .then(ExpiringExtrasTest::expire));
+        land(addAndCompact().then(ExpiringExtrasTest::expire));
         catalog.io.addFile(added.location(), new byte[1]);
 
         assertThat(commit(Prepared.append(table, added)).status()).isEqualTo(422);
     }
 
-    /** The delete lands while the first compaction runs, and the library takes it for older than all the data. */
+    /** This is why no catalog can guard such a file, or know which delete files it needed. */
     @Test
-    @ExpectedToFail("Nothing that is left shows that the second compaction read its input without the delete file")
-    void deletedRowsDoNotComeBackThroughTwoExpiredCompactions() {
-        table.newRowDelta()
-                .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
-                        .ofEqualityDeletes(1)
-                        .withPath(Lake.write(table))
-                        .withFileSizeInBytes(1)
-                        .withRecordCount(1)
-                        .build())
-                .commit();
-        appendAnother(table);
+    void nothingThatIsLeftNamesAFileThatExpiredStepsAddedAndCompacted() {
+        Set<String> manifests = new HashSet<>();
+        Prepared transaction = addAndCompact()
+                .then(draft -> draft.snapshots()
+                        .forEach(step -> step.allManifests(catalog.io).forEach(it -> manifests.add(it.path()))))
+                .then(ExpiringExtrasTest::expire);
+
+        assertThat(transaction.request().toString()).doesNotContain(added.location());
+        assertThat(manifests.stream().filter(catalog.io::fileExists))
+                .isNotEmpty()
+                .noneMatch(it -> AvroEdits.read(catalog.io, it).toString().contains(added.location()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletedRowsDoNotComeBackThroughTwoExpiredCompactions(boolean cold) {
+        Prepared transaction = compactTwice(1).then(ExpiringExtrasTest::expire);
+        if (cold) {
+            catalog.failOver();
+        }
+
+        Reply reply = commit(transaction);
+
+        assertThat(reply.status()).isEqualTo(409);
+        assertThat(TestCatalog.text(reply)).contains("would bring deleted rows back");
+    }
+
+    @Test
+    void twoExpiredCompactionsLandIfTheFirstHadAppliedTheDelete() {
+        Prepared transaction = compactTwice(3).then(ExpiringExtrasTest::expire);
         catalog.failOver();
 
-        Reply reply = commit(Prepared.of(
+        land(transaction);
+
+        assertThat(Lake.live(table, "main")).hasSize(2);
+    }
+
+    /** An older file keeps the delete file in the table until the second compaction has read it. */
+    @Test
+    void twoExpiredCompactionsLandIfTheSecondHadAppliedTheDelete() {
+        DeleteFile applied = deleteByEquality();
+        DataFile older = file(table);
+        long began = land(Prepared.append(table, older)).snapshot().sequenceNumber();
+        DeleteFile late = deleteByEquality();
+        DataFile output = file(table);
+        catalog.failOver();
+
+        land(Prepared.of(
                         table,
-                        draft ->
-                                compact(draft, old, added).dataSequenceNumber(1).commit())
-                .then(draft -> compact(draft, added, file(table)).commit())
+                        draft -> compact(draft, old, added)
+                                .deleteFile(applied)
+                                .dataSequenceNumber(began)
+                                .commit())
+                .then(draft -> compact(draft, added, output)
+                        .deleteFile(older)
+                        .deleteFile(late)
+                        .commit())
                 .then(ExpiringExtrasTest::expire));
 
-        assertThat(reply.status()).isNotEqualTo(200);
+        assertHolds(table, output);
+    }
+
+    @Test
+    @ExpectedToFail("The append drops the last manifest that names the first compaction's output")
+    void deletedRowsDoNotComeBackThroughTwoExpiredCompactionsAndAnAppend() {
+        Prepared transaction = compactTwice(1).then(this::appendAnother).then(ExpiringExtrasTest::expire);
+        catalog.failOver();
+
+        assertThat(commit(transaction).status()).isNotEqualTo(200);
     }
 
     /** Iceberg 1.10 leaves the row ids out of a manifest that it filters, so the files that stay get new ones. */
@@ -153,6 +215,38 @@ class ExpiringExtrasTest extends OnOneTable {
                 .then(ExpiringExtrasTest::expire));
 
         assertHolds(table, files.getLast());
+    }
+
+    private Prepared addAndCompact() {
+        return Prepared.of(table, this::append)
+                .then(draft -> compact(draft, added, file(table)).commit())
+                .then(this::appendAnother);
+    }
+
+    /**
+     * An equality delete lands with sequence number 2. The first compaction drops it, since the library takes it for older
+     * than all the data, even if that compaction began before it.
+     */
+    private Prepared compactTwice(long firstBeganAt) {
+        deleteByEquality();
+        appendAnother(table);
+        return Prepared.of(
+                        table,
+                        draft -> compact(draft, old, added)
+                                .dataSequenceNumber(firstBeganAt)
+                                .commit())
+                .then(draft -> compact(draft, added, file(table)).commit());
+    }
+
+    private DeleteFile deleteByEquality() {
+        DeleteFile deletes = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(Lake.write(table))
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+        table.newRowDelta().addDeletes(deletes).commit();
+        return deletes;
     }
 
     private void append(Table draft) {

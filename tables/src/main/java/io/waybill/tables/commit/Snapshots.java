@@ -81,7 +81,7 @@ public final class Snapshots {
     }
 
     private void add(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
-        draft.addSnapshot(snapshot, files.source);
+        draft.addSnapshot(snapshot, files.source, Delta.liveFiles(list));
         Stream.concat(files.added.stream(), files.manifests.keySet().stream())
                 .forEach(file -> Footprint.addFile(draft, file));
         Footprint.addFile(draft, snapshot.manifestList());

@@ -244,13 +244,18 @@ public final class Draft {
     }
 
     public void addSnapshot(SnapshotInfo snapshot, long source) {
+        addSnapshot(snapshot, source, 0);
+    }
+
+    /** @param liveFiles see {@link Lineage.Landed} */
+    public void addSnapshot(SnapshotInfo snapshot, long source, long liveFiles) {
         SnapshotRules.check(snapshot.summary());
         if (snapshot.keyId() != null) {
             Footprint.addUnreadable(rows, tableId);
         }
         Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), snapshot.json());
-        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source);
+        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source, liveFiles);
         raiseCounters(
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))

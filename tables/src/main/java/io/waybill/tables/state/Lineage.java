@@ -25,6 +25,7 @@ public final class Lineage {
      * @param runParentId the parent of that snapshot
      * @param source a hash of the files that its writer sent, which tells a resend from a different attempt
      * @param line see {@link Ancestry}
+     * @param liveFiles those that its manifest list counts, or 0 if it was registered or an earlier release landed it
      */
     public record Landed(
             Receipt receipt,
@@ -34,6 +35,7 @@ public final class Lineage {
             long runParentId,
             long source,
             long line,
+            long liveFiles,
             boolean retained) {
         public Ancestry.Place place() {
             return new Ancestry.Place(line, serial);
@@ -72,6 +74,7 @@ public final class Lineage {
                 in.fixed(),
                 in.fixed(),
                 in.hasMore() ? in.number() : runStart,
+                in.hasMore() ? in.number() : 0,
                 row != null);
     }
 
@@ -130,7 +133,7 @@ public final class Lineage {
         return ancestry().contains(descendantId, snapshot.place()) == Ancestry.Answer.YES;
     }
 
-    void add(SnapshotInfo snapshot, long ordinal, long stamp, long serial, long source) {
+    void add(SnapshotInfo snapshot, long ordinal, long stamp, long serial, long source, long liveFiles) {
         long parentId = requireNonNullElse(snapshot.parentId(), Receipt.NO_SNAPSHOT);
         Landed parent = snapshot.parentId() == null ? null : landed(parentId);
         Packer out = new Packer()
@@ -148,7 +151,10 @@ public final class Lineage {
         }
         MissingParents.requireNone(this, snapshot.id());
         out.number(runStart).fixed(run != null ? run.runParentId : parentId).fixed(source);
-        rows.put(key(snapshot.id()), (line == runStart ? out : out.number(line)).pack());
+        if (line != runStart || liveFiles > 0) {
+            out.number(line);
+        }
+        rows.put(key(snapshot.id()), (liveFiles > 0 ? out.number(liveFiles) : out).pack());
     }
 
     /** Returns whether the table had the snapshot. */

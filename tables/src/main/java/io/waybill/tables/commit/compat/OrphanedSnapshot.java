@@ -2,6 +2,7 @@ package io.waybill.tables.commit.compat;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.HashMultiset;
@@ -207,9 +208,10 @@ public final class OrphanedSnapshot {
 
         Delta.requireEachListedOnce(snapshot, sentList);
         doubled = findDoubled(added, after, carried);
+        // A list that came from another catalog may overstate a manifest, and its descendants then do so too.
         long replaced = base.list != null
                 ? before.size() + Delta.liveFiles(Delta.without(missing, dropped))
-                : totalFiles(expiry.snapshot(table, steps.getFirst().parentId())) - index.countLive(presumed);
+                : countedInBase(table) - Math.max(index.countLive(presumed), Delta.liveFiles(presumed));
         if (replaced - kept.size() > announcedRemovals()
                 || (base.list != null && kept.size() + lost.size() > replaced)) {
             throw Refusal.conflict("Snapshot %d would lose or bring back files: its manifest list is out of date"
@@ -266,12 +268,25 @@ public final class OrphanedSnapshot {
      * no manifest that names it is left, only the summaries tell that its rows would come back.
      */
     private void requireDeletesKept(Lineage table) {
-        long began = delta.added().stream()
+        requireDeletesReached(table, delta.added(), steps.size(), repairs.keptDeletes());
+        long first = steps.getFirst().sequenceNumber();
+        // A step that rewrote such output has read it already, so no delete file that the catalog keeps can help there.
+        delta.removed().stream()
+                .filter(file -> !file.isLive() && rewrites(authorOf(file)))
+                .filter(file -> requireNonNullElse(file.fileSequenceNumber(), 0L) >= first)
+                .collect(groupingBy(FileEntry::snapshotId))
+                .forEach((id, files) -> requireDeletesReached(table, files, steps.indexOf(authors.get(id)), List.of()));
+    }
+
+    /** Requires that after so many steps the table still had every equality delete that these files needed. */
+    private void requireDeletesReached(Lineage table, List<FileEntry> files, int stepsMade, List<FileEntry> kept) {
+        long began = files.stream()
                 .filter(this::keepsEarlierNumber)
                 .mapToLong(FileEntry::effectiveSequenceNumber)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        if (began == Long.MAX_VALUE || count(steps.stream(), SnapshotSummary.REMOVED_EQ_DELETE_FILES_PROP) == 0) {
+        if (began == Long.MAX_VALUE
+                || count(steps.stream().limit(stepsMade), SnapshotSummary.REMOVED_EQ_DELETE_FILES_PROP) == 0) {
             return;
         }
         Stream<SnapshotInfo> since = Stream.iterate(
@@ -284,10 +299,11 @@ public final class OrphanedSnapshot {
                         manifests.warehouse().parallel().map(deletes, manifests::entries).stream()
                                 .flatMap(List::stream)
                                 .filter(FileEntry::isLive),
-                        repairs.keptDeletes().stream())
+                        kept.stream())
                 .filter(file -> file.deletesByEquality() && file.effectiveSequenceNumber() > began)
                 .count();
-        if (live < count(since, SnapshotSummary.ADD_EQ_DELETE_FILES_PROP)) {
+        long droppedLater = count(steps.stream().skip(stepsMade), SnapshotSummary.REMOVED_EQ_DELETE_FILES_PROP);
+        if (live + droppedLater < count(since, SnapshotSummary.ADD_EQ_DELETE_FILES_PROP)) {
             throw Refusal.conflict(
                     "Snapshot %d would bring deleted rows back: a compaction dropped an equality delete that it had not applied"
                             .formatted(snapshot.id()));
@@ -324,9 +340,11 @@ public final class OrphanedSnapshot {
                 && new ListClaims(withAllRowIds(), measured, baseList, created).hold();
     }
 
-    private static long totalFiles(@Nullable SnapshotInfo base) {
-        return count(Stream.ofNullable(base), SnapshotSummary.TOTAL_DATA_FILES_PROP)
-                + count(Stream.ofNullable(base), SnapshotSummary.TOTAL_DELETE_FILES_PROP);
+    /** The catalog's own count stands in for the base's list. A summary's totals carry on any earlier writer's mistake. */
+    private long countedInBase(Lineage table) {
+        Long baseId = steps.getFirst().parentId();
+        Lineage.Landed base = baseId == null ? null : table.landed(baseId);
+        return base == null ? 0 : base.liveFiles();
     }
 
     private static long count(Stream<SnapshotInfo> snapshots, String property) {
