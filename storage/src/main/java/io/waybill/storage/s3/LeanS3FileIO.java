@@ -2,7 +2,7 @@ package io.waybill.storage.s3;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import io.waybill.storage.WholeFileIO;
 import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ticker;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.DateFormatter;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;
 import java.io.InterruptedIOException;

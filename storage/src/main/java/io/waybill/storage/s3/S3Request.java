@@ -3,15 +3,23 @@ package io.waybill.storage.s3;
 import com.google.common.escape.Escaper;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.PercentEscaper;
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
+import java.net.InetAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** A request in the form that is both signed and sent. Header names are lower case. */
+/**
+ * A request in the form that is both signed and sent. Header names are lower case.
+ *
+ * @param lastAddress where its latest try went, which the next one avoids
+ */
 record S3Request(
         HttpMethod method,
         URI endpoint,
@@ -19,7 +27,9 @@ record S3Request(
         String path,
         String query,
         SortedMap<String, String> headers,
-        List<byte[]> body) {
+        List<byte[]> body,
+        AtomicReference<@Nullable InetAddress> lastAddress) {
+    private static final Pattern SUBDOMAIN = Pattern.compile("[a-z0-9-]+");
     private static final Escaper PATH = new PercentEscaper("-_.~/", false);
     private static final Escaper PARAMETER = new PercentEscaper("-_.~", false);
 
@@ -34,20 +44,27 @@ record S3Request(
         // As in the AWS SDK: an address has no subdomains, and a dotted name would not match the certificate.
         boolean inPath = pathStyle
                 || InetAddresses.isUriInetAddress(endpoint.getHost())
-                || !location.bucket().matches("[a-z0-9-]+");
+                || !SUBDOMAIN.matcher(location.bucket()).matches();
         String prefix = inPath ? "" : location.bucket() + ".";
         String path = (inPath ? "/" + location.bucket() : "") + "/" + PATH.escape(location.key());
-        String query = new TreeMap<>(parameters)
-                .entrySet().stream()
-                        .map(parameter -> parameter.getKey() + "=" + PARAMETER.escape(parameter.getValue()))
-                        .collect(Collectors.joining("&"));
+        String query = parameters.isEmpty()
+                ? ""
+                : new TreeMap<>(parameters)
+                        .entrySet().stream()
+                                .map(parameter -> parameter.getKey() + "=" + PARAMETER.escape(parameter.getValue()))
+                                .collect(Collectors.joining("&"));
         SortedMap<String, String> all = new TreeMap<>(headers);
         all.put("host", prefix + endpoint.getRawAuthority());
-        return new S3Request(method, endpoint, prefix + endpoint.getHost(), path, query, all, body);
+        return new S3Request(
+                method, endpoint, prefix + endpoint.getHost(), path, query, all, body, new AtomicReference<>());
     }
 
     long length() {
-        return body.stream().mapToLong(block -> block.length).sum();
+        long length = 0;
+        for (byte[] block : body) {
+            length += block.length;
+        }
+        return length;
     }
 
     boolean secure() {

@@ -2,7 +2,7 @@ package io.waybill.storage.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.vertx.core.http.HttpMethod;
+import io.netty.handler.codec.http.HttpMethod;
 import java.net.URI;
 import java.time.Clock;
 import java.time.Instant;

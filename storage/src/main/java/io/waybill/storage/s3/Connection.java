@@ -1,0 +1,176 @@
+package io.waybill.storage.s3;
+
+import com.google.common.primitives.Bytes;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.waybill.storage.s3.Connections.Response;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection, which carries one exchange at a time on its event loop. It is used again only after a whole
+ * request and a whole response, so no exchange can get another's bytes.
+ */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    final InetAddress address;
+
+    private final Channel channel;
+    private final long maxBodyBytes;
+    private final Consumer<Connection> whenIdle;
+    private final List<byte[]> body = new ArrayList<>();
+    private @Nullable Exchange exchange;
+    private @Nullable HttpResponse head;
+    private ChannelFuture sent;
+    private long declaredBytes;
+    private long receivedBytes;
+    private long idleSinceNanos;
+
+    Connection(Channel channel, InetAddress address, long maxBodyBytes, Consumer<Connection> whenIdle) {
+        super(HttpObject.class);
+        this.channel = channel;
+        this.address = address;
+        this.maxBodyBytes = maxBodyBytes;
+        this.whenIdle = whenIdle;
+        this.sent = channel.newSucceededFuture();
+    }
+
+    void send(Exchange next) {
+        S3Request request = next.request;
+        exchange = next;
+        request.lastAddress().set(address);
+        next.beginStage(request.length(), this::close);
+        try {
+            FullHttpRequest http = new DefaultFullHttpRequest(
+                    HttpVersion.HTTP_1_1,
+                    request.method(),
+                    request.target(),
+                    Unpooled.wrappedBuffer(Integer.MAX_VALUE, request.body().toArray(byte[][]::new)));
+            next.headers.forEach(http.headers()::add);
+            if (request.method().equals(HttpMethod.PUT)) {
+                HttpUtil.setContentLength(http, request.length());
+            }
+            sent = channel.writeAndFlush(http).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        } catch (IllegalArgumentException e) {
+            fail(e);
+        }
+    }
+
+    boolean isOpen() {
+        return channel.isActive();
+    }
+
+    long idleNanos() {
+        return System.nanoTime() - idleSinceNanos;
+    }
+
+    /** It goes past the TLS handler, which would first wait to send what is queued. */
+    void close() {
+        ChannelHandlerContext first = channel.pipeline().firstContext();
+        if (first != null) {
+            var _ = first.close();
+        }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message) throws IOException {
+        Exchange current = exchange;
+        if (current == null) {
+            close();
+            return;
+        }
+        if (message.decoderResult().isFailure()) {
+            fail(message.decoderResult().cause());
+            return;
+        }
+        if (message instanceof HttpResponse response) {
+            begin(current, response);
+        }
+        if (message instanceof HttpContent part && head != null) {
+            receivedBytes += part.content().readableBytes();
+            if (receivedBytes > maxBodyBytes) {
+                throw new IOException("its reply is over the limit of " + maxBodyBytes + " bytes");
+            }
+            body.add(ByteBufUtil.getBytes(part.content()));
+            if (part instanceof LastHttpContent) {
+                // A refusal can come before the upload's end, and whatever followed would wait behind the rest.
+                boolean refusedUpload =
+                        head.status().code() >= 300 && current.request.method().equals(HttpMethod.PUT);
+                finish(current, head, sent.isSuccess() && HttpUtil.isKeepAlive(head) && !refusedUpload);
+            }
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (exchange != null) {
+            fail(new IOException("Connection was closed"));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void begin(Exchange current, HttpResponse response) throws IOException {
+        if (response.status().code() < 200) {
+            throw new IOException(
+                    "it sent the interim status " + response.status().code());
+        }
+        head = response;
+        receivedBytes = 0;
+        declaredBytes = HttpUtil.getContentLength(response, -1L);
+        long toCome = current.request.method().equals(HttpMethod.HEAD) ? 0 : declaredBytes;
+        if (toCome > maxBodyBytes) {
+            finish(current, response, false);
+        } else {
+            current.beginStage(toCome, this::close);
+        }
+    }
+
+    private void finish(Exchange current, HttpResponse response, boolean reusable) {
+        byte[] bytes = body.size() == 1 ? body.getFirst() : Bytes.concat(body.toArray(byte[][]::new));
+        forget();
+        if (reusable) {
+            idleSinceNanos = System.nanoTime();
+            // Whatever else came in this read then finds no exchange, and closes the connection.
+            channel.eventLoop().execute(() -> whenIdle.accept(this));
+        } else {
+            close();
+        }
+        current.succeed(new Response(response, declaredBytes, bytes));
+    }
+
+    private void fail(Throwable cause) {
+        Exchange current = exchange;
+        forget();
+        close();
+        if (current != null) {
+            current.fail(cause);
+        }
+    }
+
+    private void forget() {
+        exchange = null;
+        head = null;
+        body.clear();
+    }
+}
