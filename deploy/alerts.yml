@@ -17,7 +17,7 @@ groups:
           summary: "{{ $labels.instance }} is down or not ready. `waybill cluster status` and its log say why."
 
       - alert: WaybillFrequentElections
-        expr: max by (job) (delta(waybill_term[15m])) >= 4
+        expr: max by (job) (changes(waybill_term[15m])) >= 4
         labels: {severity: warning}
         annotations:
           summary: Four or more elections in 15 minutes. Look for a slow disk, long pauses or a poor network.

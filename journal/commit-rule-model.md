@@ -73,4 +73,4 @@ passed 22 million states, and bounds over all nodes brought that under 4 million
 - **The takeover fence,** and voters of 6335daf, which never open and so keep the leader on marks.
 - **A disk that forgets a vote and nothing else.** The model assumes Raft's elections. By reading, a voter that voted in a later term, goes back to just before that and is
   trusted could help the former leader to commit with marks, under 6335daf's rule too. Both leaders would have to be paused through its restart. `ForgottenVoteTest` has since shown it, with a long election timeout in place of the pauses:
-  the former leader acknowledged a command, and when the later one was heard again, both holders halted as forked. It is open, and [needs less than two pauses](bugs/forgotten-vote.md).
+  the former leader acknowledged a command, and when the later one was heard again, both holders halted as forked. It needed less than two pauses, and [has since been closed, with a model of its own](bugs/forgotten-vote.md).

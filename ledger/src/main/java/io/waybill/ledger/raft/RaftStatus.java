@@ -17,6 +17,9 @@ public record RaftStatus(
         long appliedIndex,
         int pending,
         @Nullable String problem) {
+    /** A restarted voter skips terms in whole blocks of this many, so a term's last three digits still count elections. */
+    public static final long BLOCK_OF_TERMS = 1000;
+
     public boolean ready() {
         return problem == null;
     }

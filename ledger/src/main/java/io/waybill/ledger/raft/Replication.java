@@ -269,6 +269,7 @@ final class Replication implements AutoCloseable {
         every(PULSE.multipliedBy(2), vouching::tend);
         every(Duration.ofMillis(100), new CheckpointSchedule(config, engine, network, applier::commandBytes)::tend);
         every(Duration.ofMillis(200), () -> {
+            marks.terms().keepAheadOf(engine.term());
             termEnds.note(applyLag.applied());
             marks.publish(engine.roster().all());
         });

@@ -20,6 +20,11 @@ public record Roster(List<Member> voters, List<Member> nonVoters) {
         return all().stream().filter(member -> member.id().equals(id)).findAny();
     }
 
+    /** So many voters include one of every majority. */
+    public int overlap() {
+        return voters.size() - majority() + 1;
+    }
+
     public int majority() {
         return voters.size() / 2 + 1;
     }

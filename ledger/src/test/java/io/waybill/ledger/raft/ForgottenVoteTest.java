@@ -4,35 +4,32 @@ import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.bytes;
 import static io.waybill.ledger.raft.TestCluster.insert;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.engine.Engine;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A long election timeout stands for two leaders that are paused, and so do not step down. See journal/bugs/forgotten-vote.md. */
+/** Disks that go back to just before a vote, and so still reach all their marks. See journal/bugs/forgotten-vote.md. */
 class ForgottenVoteTest extends ForgetfulDisks {
+    /** A long election timeout stands for two leaders that are paused, and so do not step down. */
     @Test
-    @ExpectedToFail(
-            value = "No mark shows a vote, so the disk passes for intact",
-            withExceptions = AssertionError.class)
-    void aDiskThatGoesBackToJustBeforeAVoteDoesNotHelpTheFormerLeaderToCommit() throws IOException {
-        cluster = new TestCluster(root, 3);
-        cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(60));
-        cluster.startAll().node("n1").membership().moveLeader("n1");
-        cluster.ids().forEach(id -> cluster.node(id).sync().join());
+    void aDiskThatGoesBackToJustBeforeAVoteDoesNotHelpTheFormerLeaderToCommitInItsTerm() throws IOException {
+        startWithN1LeadingAndNoTimeouts();
         cluster.marks.beforeWrite = name -> checkState(!name.contains("/n3"));
         cluster.isolate("n1");
         DiskFaults.snapshot(cluster.directory("n3"), root.resolve("old"));
         await().until(() -> {
-            cluster.others("n1")
-                    .forEach(id -> Connection.engineOf(cluster.node(id)).giveUpOnLeader());
+            cluster.others("n1").forEach(id -> engine(id).giveUpOnLeader());
             return cluster.others("n1").stream()
-                    .anyMatch(id -> Connection.engineOf(cluster.node(id)).node().isLeader());
+                    .anyMatch(id -> engine(id).node().isLeader());
         });
+        long forgotten = engine("n3").term();
 
         cluster.crash("n3");
         DiskFaults.rollBack(cluster.directory("n3"), root.resolve("old"));
@@ -41,11 +38,86 @@ class ForgottenVoteTest extends ForgetfulDisks {
         cluster.unblock("n1", "n3");
         cluster.start("n3");
 
-        Verdict verdict = cluster.node("n1")
-                .propose(insert("acknowledged", bytes("")))
-                .exceptionally(_ -> null)
-                .completeOnTimeout(null, 20, SECONDS)
-                .join();
-        assertThat(verdict).isNull();
+        CompletableFuture<Verdict> verdict = cluster.node("n1").propose(insert("acknowledged", bytes("")));
+        await().until(() -> {
+            if (!engine("n1").node().isLeader()) {
+                engine("n1").giveUpOnLeader();
+            }
+            return verdict.isDone();
+        });
+        assertThat(verdict).isCompletedWithValue(new Verdict.Applied());
+        assertThat(engine("n1").term()).isGreaterThan(forgotten);
+        cluster.heal();
+        assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "acknowledged"));
+        assertThat(cluster.halts).isEmpty();
+    }
+
+    @Test
+    void twoDisksThatForgetAnElectionDuringAStorageOutageDoNotUseItsTermAgain() throws IOException {
+        startWithN1LeadingAndNoTimeouts();
+        List<String> forgetful = List.of("n1", "n3");
+        cluster.marks.down = true;
+        for (String id : forgetful) {
+            DiskFaults.snapshot(cluster.directory(id), root.resolve("old-" + id));
+        }
+        cluster.node("n2").membership().moveLeader("n2");
+        long forgotten = engine("n2").term();
+
+        cluster.close();
+        cluster.marks.down = false;
+        cluster.tuning = config -> config;
+        for (String id : forgetful) {
+            DiskFaults.rollBack(cluster.directory(id), root.resolve("old-" + id));
+            cluster.start(id);
+        }
+
+        cluster.write("n1", "acknowledged");
+        assertThat(engine("n1").term()).isGreaterThan(forgotten);
+    }
+
+    @Test
+    void aVoterThatRestartsBesideTheOthersCausesNoElectionThoughItIsCutOffAtFirst() {
+        startWithN1LeadingAndNoTimeouts();
+        long term = engine("n1").term();
+        cluster.crash("n3");
+        cluster.isolate("n3");
+        cluster.start("n3");
+        await().during(Duration.ofSeconds(2))
+                .until(() ->
+                        String.valueOf(cluster.node("n3").status().problem()).contains("forgotten a vote"));
+
+        cluster.heal();
+        cluster.write("n3", "later");
+
+        assertThat(cluster.ids()).allMatch(id -> engine(id).term() == term);
+    }
+
+    @Test
+    void nobodyIsElectedInATermUntilStorageHasReservedIt() {
+        cluster = new TestCluster(root, 3).startAll();
+        for (int block = 1; block <= 2; block++) {
+            cluster.close();
+            AtomicInteger refused = new AtomicInteger();
+            cluster.marks.beforeWrite = name -> checkState(!name.startsWith("terms/") || refused.incrementAndGet() < 0);
+            cluster.start("n1");
+            cluster.start("n2");
+            await().until(() -> refused.get() > 10);
+            assertThat(cluster.ids()).allMatch(id -> cluster.node(id).status().term() == 0);
+
+            cluster.marks.beforeWrite = _ -> {};
+            cluster.awaitReady();
+            assertThat(engine("n1").term() / RaftStatus.BLOCK_OF_TERMS).isEqualTo(block);
+        }
+    }
+
+    private void startWithN1LeadingAndNoTimeouts() {
+        cluster = new TestCluster(root, 3);
+        cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(60));
+        cluster.startAll().node("n1").membership().moveLeader("n1");
+        cluster.ids().forEach(id -> cluster.node(id).sync().join());
+    }
+
+    private Engine engine(String id) {
+        return Connection.engineOf(cluster.node(id));
     }
 }

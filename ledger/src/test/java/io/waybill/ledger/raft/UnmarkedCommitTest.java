@@ -85,11 +85,15 @@ class UnmarkedCommitTest extends ForgetfulDisks {
     /** The leader could still count the restarted voter's reply, for an entry that is on its way to the other. */
     @Test
     void aVoterThatStillVouchesGivesNoFloorUntilItHasStopped() throws IOException {
-        commitUnmarked(3);
+        startVouching(3);
         String leader = cluster.leader();
         String restarted = cluster.others(leader).getFirst();
+        String witness = cluster.others(leader).getLast();
+        cluster.block(witness, restarted); // If it heard of a mark of the commit, the disk would not pass for intact.
+        commitUnmarked();
         cluster.isolate(leader);
         cluster.crash(restarted);
+        cluster.unblock(witness, restarted);
         rollBackAndStart(List.of(restarted));
         await().until(() -> problemOf(restarted).endsWith("with [" + leader + "]"));
         await().during(Duration.ofSeconds(2))
@@ -251,11 +255,19 @@ class UnmarkedCommitTest extends ForgetfulDisks {
         });
     }
 
-    /** Commits a row while storage takes no write, and keeps each disk as it was just before. The clocks stay stopped. */
     private void commitUnmarked(int voters) throws IOException {
+        startVouching(voters);
+        commitUnmarked();
+    }
+
+    private void startVouching(int voters) {
         cluster = new TestCluster(root, voters);
         cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(2));
         cluster.startAll().stopTimeWhileVouching();
+    }
+
+    /** Commits a row while storage takes no write, and keeps each disk as it was just before. The clocks stay stopped. */
+    private void commitUnmarked() throws IOException {
         cluster.marks.beforeWrite = _ -> checkState(false);
         for (String id : cluster.ids()) {
             DiskFaults.snapshot(cluster.directory(id), root.resolve("old-" + id));

@@ -11,6 +11,7 @@ import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.http.Answer;
 import io.waybill.harness.http.Courier;
 import io.waybill.harness.http.Message;
+import io.waybill.ledger.raft.RaftStatus;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -61,7 +62,9 @@ public final class ClusterMeter {
             OptionalLong lastTerm = meter.term();
             return new ClusterRecord(
                     seen,
-                    firstTerm.isPresent() && lastTerm.isPresent() ? lastTerm.getAsLong() - firstTerm.getAsLong() : null,
+                    firstTerm.isPresent() && lastTerm.isPresent()
+                            ? (lastTerm.getAsLong() - firstTerm.getAsLong()) % RaftStatus.BLOCK_OF_TERMS
+                            : null,
                     counts,
                     writes.stream().mapToDouble(CompletableFuture::join).max().orElse(0));
         }

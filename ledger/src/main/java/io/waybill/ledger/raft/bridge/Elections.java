@@ -56,7 +56,7 @@ public final class Elections {
     CompletableFuture<RequestVoteResponse> canvass(Member voter, RequestVoteRequest ballot) {
         // A node with much to apply would be slow to serve, so it gives the others the first chance.
         boolean yields = ballot.getPreVote() && backlog.isLong() && leadership.leaderInTouch() != null;
-        if (yields || !guard.mayElect(lastEntry(ballot))) {
+        if (yields || !mayVote(ballot)) {
             return CompletableFuture.failedFuture(new UnavailableException("This node may not stand yet"));
         }
         engine.closeBallotAfter(Math.max(OPEN_BALLOT_MILLIS, 3 * network.roundTripMillis()));
@@ -68,7 +68,7 @@ public final class Elections {
 
     private synchronized Poll pollOf(long term) {
         if (poll == null || poll.term() != term) {
-            poll = new Poll(term, engine.newBallot());
+            poll = new Poll(term, engine::wouldWinWith);
         }
         return poll;
     }
@@ -95,7 +95,11 @@ public final class Elections {
                 && awaited.contains(candidate)
                 && self.id().compareTo(candidate) < 0
                 && lastEntry(ballot).equals(engine.lastEntry());
-        return guard.mayElect(lastEntry(ballot)) && !crossed;
+        return mayVote(ballot) && !crossed;
+    }
+
+    private boolean mayVote(RequestVoteRequest ballot) {
+        return guard.mayVote(ballot.getTerm(), lastEntry(ballot));
     }
 
     /** There is no need to wait out the silence of a leader that has resigned, or whose connection has closed. */

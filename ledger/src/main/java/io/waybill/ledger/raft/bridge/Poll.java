@@ -1,25 +1,35 @@
 package io.waybill.ledger.raft.bridge;
 
-import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import io.waybill.ledger.raft.engine.ExtraField;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * A candidate's requests for votes in one term. A voter may lose its disk after it has voted, and come back to find no
- * witness who has heard of the term. So a vote counts only if the voter repeats it once a majority has voted. From then
- * on some witness knows the term, and the disk guard keeps an emptied node from voting in it again.
+ * A candidate's requests for votes in one term. A voter may forget its vote, and come back to find no witness who has heard
+ * of the term. So votes count only once a majority has given them and then repeated them, with no restart in between. That
+ * majority knew the term at one moment, and from then on each restarted voter learns it from a witness.
  */
 final class Poll {
-    private final long term;
-    private final Ballot votes;
-    private final CompletableFuture<Void> majority = new CompletableFuture<>();
+    private record Vote(
+            RequestVoteResponse answer,
+            Supplier<CompletableFuture<RequestVoteResponse>> request,
+            CompletableFuture<RequestVoteResponse> counted) {}
 
-    /** @param votes with the candidate's own */
-    Poll(long term, Ballot votes) {
+    private final long term;
+    private final Predicate<Collection<PeerId>> elect;
+    private final Map<PeerId, Vote> votes = new ConcurrentHashMap<>();
+
+    /** @param elect whether these voters and the candidate are a majority */
+    Poll(long term, Predicate<Collection<PeerId>> elect) {
         this.term = term;
-        this.votes = votes;
+        this.elect = elect;
     }
 
     long term() {
@@ -32,15 +42,28 @@ final class Poll {
             if (!answer.getGranted()) {
                 return CompletableFuture.completedFuture(answer);
             }
-            if (makesMajority(voter)) {
-                majority.complete(null);
+            Vote vote = new Vote(answer, request, new CompletableFuture<>());
+            votes.put(voter, vote);
+            Map<PeerId, Vote> given = Map.copyOf(votes);
+            if (elect.test(given.keySet())) {
+                askAgain(given);
             }
-            return majority.thenCompose(_ -> request.get());
+            return vote.counted;
         });
     }
 
-    private synchronized boolean makesMajority(PeerId voter) {
-        votes.grant(voter);
-        return votes.isGranted();
+    private void askAgain(Map<PeerId, Vote> given) {
+        Set<PeerId> repeated = ConcurrentHashMap.newKeySet();
+        given.forEach((voter, vote) -> {
+            var _ = vote.request.get().thenAccept(again -> {
+                if (!again.getGranted()) {
+                    vote.counted.complete(again);
+                } else if (ExtraField.LIFE.in(again).equals(ExtraField.LIFE.in(vote.answer))
+                        && repeated.add(voter)
+                        && elect.test(repeated)) {
+                    given.values().forEach(any -> any.counted.complete(any.answer));
+                }
+            });
+        });
     }
 }

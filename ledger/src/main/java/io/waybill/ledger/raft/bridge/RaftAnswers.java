@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
@@ -81,9 +80,7 @@ public final class RaftAnswers {
         CompletableFuture<byte[]> reply =
                 run(done -> service.handleAppendEntriesRequest(pastCheckpoint(request), done));
         engine.applyKnownCommit();
-        // Protocol buffers read two messages in a row as one.
-        return reply.thenApply(response ->
-                Bytes.concat(response, ExtraField.NOTE.with(vouching.note()).toByteArray()));
+        return reply.thenApply(response -> ExtraField.NOTE.addTo(response, vouching.note()));
     }
 
     /**
@@ -123,8 +120,9 @@ public final class RaftAnswers {
     private CompletableFuture<byte[]> vote(String candidate, RequestVoteRequest request) {
         require(elections.mayAnswer(candidate, request));
         return runAside(_ -> request.getPreVote()
-                ? service.handlePreVoteRequest(asFromAKnownVoter(forgivingOwnRemoval(request)))
-                : service.handleRequestVoteRequest(forgivingOwnRemoval(request)));
+                        ? service.handlePreVoteRequest(asFromAKnownVoter(forgivingOwnRemoval(request)))
+                        : service.handleRequestVoteRequest(forgivingOwnRemoval(request)))
+                .thenApply(response -> ExtraField.LIFE.addTo(response, engine.life()));
     }
 
     /** JRaft ignores the pre-vote of a voter whose promotion this node has missed, though it would give its vote. */

@@ -35,6 +35,8 @@ import io.waybill.ledger.raft.Roster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SynchronousQueue;
@@ -93,6 +95,7 @@ public final class Engine implements AutoCloseable {
     private final NodeImpl node;
     private final AtomicReference<LogId> knownCommit = new AtomicReference<>(new LogId());
     private final CommitGate gate;
+    private final long life = new SecureRandom().nextLong();
     private volatile Roster roster;
     private volatile boolean started;
 
@@ -133,6 +136,11 @@ public final class Engine implements AutoCloseable {
 
     public boolean isStarted() {
         return started;
+    }
+
+    /** A random number, which tells this run of the node from its others. */
+    public long life() {
+        return life;
     }
 
     public NodeImpl node() {
@@ -200,13 +208,14 @@ public final class Engine implements AutoCloseable {
         return (CheckpointStorage) SNAPSHOTS.get(node).getSnapshotStorage();
     }
 
-    /** A count of votes by the present voters, with this node's own. */
-    public Ballot newBallot() {
+    /** Whether these votes and this node's own are a majority of the present voters. */
+    public boolean wouldWinWith(Collection<PeerId> votes) {
         ConfigurationEntry voters = CONFIGURATION.get(node);
         Ballot ballot = new Ballot();
         ballot.init(voters.getConf(), voters.isStable() ? null : voters.getOldConf());
         ballot.grant(node.getServerId());
-        return ballot;
+        votes.forEach(ballot::grant);
+        return ballot.isGranted();
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft.engine;
 
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
@@ -12,7 +13,9 @@ public enum ExtraField {
     /** On a heartbeat, if the leader wants the voters to vouch. */
     NOTES_WANTED(101),
     /** On the reply to a heartbeat or to entries: the note that it is given under, as {@link Vouches} counts it. */
-    NOTE(102);
+    NOTE(102),
+    /** On a vote: a random number, which changes when the voter restarts. */
+    LIFE(103);
 
     private final int number;
 
@@ -24,6 +27,11 @@ public enum ExtraField {
         return UnknownFieldSet.newBuilder()
                 .addField(number, Field.newBuilder().addVarint(value).build())
                 .build();
+    }
+
+    /** Protocol buffers read two messages in a row as one. */
+    public byte[] addTo(byte[] message, long value) {
+        return Bytes.concat(message, with(value).toByteArray());
     }
 
     public Optional<Long> in(Message message) {

@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  *
  * <ul>
  *   <li>Its disk is intact: sealed, with its vote, and not behind any mark that it left elsewhere. Then it is trusted
- *       at once, unless it stopped while it was {@link Vouching vouching}. No mark then shows how far it had got, so it needs
- *       a floor, for which the leader or one trusted voter that is not vouching is enough.
+ *       once it has {@link TermRecovery recovered its term}, unless it stopped while it was {@link Vouching vouching}. No mark
+ *       then shows how far it had got, so it needs a floor, for which the leader or one trusted voter that is not vouching is enough.
  *   <li>A floor: the longest log among all other voters, or among the leader and enough others to overlap every
  *       majority that it was ever part of. Then it follows a leader, helps to elect only nodes that reach the floor,
  *       and is trusted once it does so itself.
@@ -45,6 +45,8 @@ public final class DiskGuard {
     private final Engine engine;
     private final Marks marks;
     private final long appliedIndex;
+    private final TermRecovery termRecovery;
+    private boolean knowsItsTerm;
     private volatile @Nullable LogId floor;
     private volatile boolean trusted;
     private volatile Memory memory = Memory.UNKNOWN;
@@ -66,6 +68,7 @@ public final class DiskGuard {
         this.engine = engine;
         this.marks = marks;
         this.voters = config.founders();
+        this.termRecovery = new TermRecovery(config.self());
     }
 
     public boolean isTrusted() {
@@ -96,7 +99,15 @@ public final class DiskGuard {
     }
 
     /** Holds for this node's own candidacy as for another's. */
-    public boolean mayElect(LogId candidatesLastEntry) {
+    public boolean mayVote(long term, LogId candidatesLastEntry) {
+        return marks.terms().include(term) && mayElect(candidatesLastEntry);
+    }
+
+    void heardFrom(String node) {
+        termRecovery.heardFrom(node);
+    }
+
+    private boolean mayElect(LogId candidatesLastEntry) {
         LogId least = floor;
         return least != null && reaches(candidatesLastEntry, least) && candidatesLastEntry.getIndex() >= appliedIndex;
     }
@@ -136,6 +147,7 @@ public final class DiskGuard {
         }
         Marks.Stored read = marks.stored();
         Marks.Stored stored = read == null ? Marks.Stored.NOTHING : read;
+        marks.terms().learn(stored.reservedTerm());
         LogId mark = latest(survey.profiles().values().stream(), Profile::askersMark, stored.mark());
         LogId reached = Comparators.max(mark, stored.closing());
         // A term is saved before any entry of it, so a lower one means that the file of the vote was lost.
@@ -147,10 +159,15 @@ public final class DiskGuard {
         lacksOnlyAClosing = intact && stored.isUnclosed();
         if (!intact) {
             findFloor(survey, own, mark, read);
-        } else if (lacksOnlyAClosing && !excused) {
-            findFloorOfUnclosed(survey, own);
         } else {
-            trust();
+            recoverTerm(survey, stored.reservedTerm());
+            if (lacksOnlyAClosing && !excused) {
+                findFloorOfUnclosed(survey, own);
+            } else if (knowsItsTerm) {
+                trust();
+            } else {
+                doubt("It may have forgotten a vote, so it waits to hear from the other voters");
+            }
         }
         previous = survey;
     }
@@ -161,6 +178,18 @@ public final class DiskGuard {
         if (!trusted && least != null && durable.getIndex() > 0 && reaches(durable, least)) {
             trust();
         }
+    }
+
+    private void recoverTerm(Survey survey, long reserved) {
+        if (!knowsItsTerm) {
+            termRecovery.find(survey, engine.roster(), engine.term(), reserved).ifPresent(this::resumeIn);
+        }
+    }
+
+    private void resumeIn(long term) {
+        engine.spendVote(term);
+        engine.giveUpOnLeader();
+        knowsItsTerm = true;
     }
 
     /** Every voter held what this one vouched for, so one that can vouch for nothing more has it all. */
@@ -176,13 +205,13 @@ public final class DiskGuard {
                     && (engine.roster().voters().contains(voter) || !reaches(own, answer.lastEntry()));
         });
         hasWitness = witnessed || isLeaderAmong(answers, own);
-        if (hasWitness) {
+        if (hasWitness && knowsItsTerm) {
             // The others' logs are a precaution. One whose voter cannot read its marks is left out, since it may never
             // lead.
             Stream<Profile> able =
                     answers.stream().filter(answer -> answer.memory() != Memory.UNKNOWN || answer.termLed() > 0);
             admit(latest(able, Profile::lastEntry, null), answers, catchingUp());
-        } else if (survey.repeats(previous, others)) {
+        } else if (survey.repeats(previous, others) && knowsItsTerm) {
             List<String> ahead = others.stream()
                     .filter(voter ->
                             !reaches(own, survey.of(List.of(voter)).getFirst().lastEntry()))
@@ -193,7 +222,7 @@ public final class DiskGuard {
                     : UNCLOSED + " If that voter cannot serve, see " + WAY_OUT + ". It waits for the longer log of "
                             + ahead;
             admit(latest(answers.stream(), Profile::lastEntry, null), answers, reason);
-        } else if (answers.size() < others.size()) {
+        } else if (!hasWitness && answers.size() < others.size()) {
             doubt(UNCLOSED + " If none will return, see " + WAY_OUT + ". It waits to compare logs with "
                     + survey.silent(others));
         }
@@ -203,7 +232,7 @@ public final class DiskGuard {
         List<Member> others = otherVoters();
         List<Profile> witnesses = survey.of(others);
         LogId longest = latest(witnesses.stream(), Profile::lastEntry, null);
-        int needed = voters.size() - Roster.ofVoters(voters).majority() + 1;
+        int needed = Roster.ofVoters(voters).overlap();
         boolean empty = own.getIndex() == 0 && longest.getIndex() == 0;
         boolean allAnswered = witnesses.size() == others.size();
         // An unseen leader may still count what this node acknowledged, for entries that no witness has yet.
@@ -250,8 +279,7 @@ public final class DiskGuard {
         LogId known = floor;
         if (known == null) {
             engine.assumeVoters(voters);
-            engine.spendVote(Math.max(latestTerm(witnesses), engine.lastEntry().getTerm()));
-            engine.giveUpOnLeader();
+            resumeIn(Math.max(latestTerm(witnesses), engine.lastEntry().getTerm()));
         }
         explain(reason);
         floor = known == null ? longest : Comparators.min(known, longest);

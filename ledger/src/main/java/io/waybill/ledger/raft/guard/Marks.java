@@ -16,6 +16,7 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
+import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.LogIds;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -43,8 +45,13 @@ import org.slf4j.LoggerFactory;
  */
 public final class Marks {
     /** What a node left in storage before it started. A location's note is there only if it has one. */
-    record Stored(LogId mark, List<Notes.Last> notes) {
-        static final Stored NOTHING = new Stored(new LogId(), List.of());
+    record Stored(LogId mark, List<Notes.Last> notes, long reservedTerm) {
+        static final Stored NOTHING = new Stored(new LogId(), List.of(), RaftStatus.BLOCK_OF_TERMS);
+
+        /** Whether it has nothing that this node wrote. Any node may have reserved the terms. */
+        boolean lacksOwn() {
+            return mark.equals(NOTHING.mark) && notes.isEmpty();
+        }
 
         boolean isUnclosed() {
             return notes.stream().anyMatch(Notes.Last::isUnclosed);
@@ -60,7 +67,8 @@ public final class Marks {
         Stored and(Stored more) {
             return new Stored(
                     Comparators.max(mark, more.mark),
-                    Stream.concat(notes.stream(), more.notes.stream()).toList());
+                    Stream.concat(notes.stream(), more.notes.stream()).toList(),
+                    Math.max(reservedTerm, more.reservedTerm));
         }
     }
 
@@ -80,6 +88,7 @@ public final class Marks {
 
     private final RaftConfig config;
     private final DataDirectory directory;
+    private final ReservedTerms terms;
     private final Map<String, LogId> ofPeers = new ConcurrentHashMap<>();
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private final RateLimiter rewrites = RateLimiter.create(1.0 / 10);
@@ -91,7 +100,8 @@ public final class Marks {
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
     private final Slot<LogId> progress = new Slot<>(() -> backgroundName(progressName(), turn++), LogIds::write);
-    private final Reading<Stored> ownStored = new Reading<>(this::storedIn, Stored::and, Stored.NOTHING);
+    private final Reading<Stored> ownStored =
+            new Reading<>(this::storedIn, Stored::and, Stored.NOTHING, Stored::lacksOwn);
     private final Notes notes = new Notes(this::progressName);
 
     /** By their owner, since a reading for a cluster that this node has left may end late. */
@@ -107,6 +117,7 @@ public final class Marks {
     public Marks(RaftConfig config, DataDirectory directory) {
         this.config = config;
         this.directory = directory;
+        this.terms = new ReservedTerms(config.marks(), directory::cluster);
         this.storedAt = config.clock().nanoTime() - LATELY.toNanos();
         this.publishedAt = storedAt;
     }
@@ -145,6 +156,7 @@ public final class Marks {
 
     void remember(Survey survey) {
         survey.profiles().forEach((member, profile) -> ofPeers.merge(member.id(), profile.mark(), Comparators::max));
+        survey.profiles().values().forEach(profile -> terms.learn(profile.reservedTerm()));
     }
 
     /** What this node published before it started, or null while the mark store does not answer. */
@@ -164,6 +176,10 @@ public final class Marks {
                 ? stored.notes
                 : Stream.concat(Stream.of(new Notes.Last(first, 0, null)), stored.notes.stream())
                         .toList();
+    }
+
+    public ReservedTerms terms() {
+        return terms;
     }
 
     Notes notes() {
@@ -245,12 +261,13 @@ public final class Marks {
                 CompletableFuture.supplyAsync(() -> notes.lastIn(location), Engine.THREADS);
         CompletableFuture<LogId> background =
                 CompletableFuture.supplyAsync(() -> backgroundMarkIn(location, owner), Engine.THREADS);
+        CompletableFuture<Long> reserved = CompletableFuture.supplyAsync(() -> terms.lastIn(location), Engine.THREADS);
         CommitMarks lanes = CommitMarks.read(location, owner);
         LogId mark = Comparators.max(lanes.highest(), background.join());
         if (location.equals(config.marks().locations().getFirst())) {
             commitMarks.putIfAbsent(owner, lanes);
         }
-        return new Stored(mark, note.join().number() == 0 ? List.of() : List.of(note.join()));
+        return new Stored(mark, note.join().number() == 0 ? List.of() : List.of(note.join()), reserved.join());
     }
 
     private static LogId markIn(MarkStore location, String owner) {
@@ -343,9 +360,15 @@ public final class Marks {
         private final Function<MarkStore, T> reader;
         private final BinaryOperator<T> merger;
         private final T absent;
+        private final Predicate<T> isAbsent;
         private @Nullable CompletableFuture<T> reading;
 
         Reading(Function<MarkStore, T> reader, BinaryOperator<T> merger, T absent) {
+            this(reader, merger, absent, absent::equals);
+        }
+
+        Reading(Function<MarkStore, T> reader, BinaryOperator<T> merger, T absent, Predicate<T> isAbsent) {
+            this.isAbsent = isAbsent;
             this.reader = reader;
             this.merger = merger;
             this.absent = absent;
@@ -373,7 +396,7 @@ public final class Marks {
             return locations.stream()
                     .skip(1)
                     .map(location -> CompletableFuture.supplyAsync(() -> fetch(location), Engine.THREADS))
-                    .map(further -> first.equals(absent)
+                    .map(further -> isAbsent.test(first)
                             ? further
                             : further.exceptionally(_ -> absent)
                                     .completeOnTimeout(absent, FURTHER_LOCATIONS_WAIT.toMillis(), MILLISECONDS))

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param storesMarks whether storage has lately taken its mark, without which its vote commits nothing
  * @param life a random number, which changes when the node restarts, or 0 from a release that never vouches
  * @param witness whether it was a trusted voter and not vouching, just before it read {@code lastEntry}
+ * @param reservedTerm the last term that it knows to be reserved, or 0 from a release that reserves none
  */
 public record Profile(
         long cluster,
@@ -37,7 +38,8 @@ public record Profile(
         Memory memory,
         boolean storesMarks,
         long life,
-        boolean witness) {
+        boolean witness,
+        long reservedTerm) {
     /** Whether a node's log reaches the marks that it left elsewhere. */
     public enum Memory {
         UNKNOWN,
@@ -59,6 +61,7 @@ public record Profile(
                 .flag(storesMarks)
                 .fixed(life)
                 .flag(witness)
+                .number(reservedTerm)
                 .pack();
     }
 
@@ -80,6 +83,7 @@ public record Profile(
                 Memory.values()[in.tag()],
                 in.flag(),
                 in.hasMore() ? in.fixed() : 0,
-                in.hasMore() && in.flag());
+                in.hasMore() && in.flag(),
+                in.hasMore() ? in.number() : 0);
     }
 }

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** The profiles of those nodes that answered when all were asked at once. */
 public record Survey(Map<Member, Profile> profiles) {
@@ -34,13 +35,19 @@ public record Survey(Map<Member, Profile> profiles) {
 
     /** Whether all these answered both surveys, with no restart and no new entry between. That is one moment's picture. */
     boolean repeats(Survey earlier, Collection<Member> members) {
+        return continues(earlier, members) && agrees(earlier, members, Profile::lastEntry);
+    }
+
+    /** Whether all these answered both surveys, with no restart between. Nothing that only grows can have hidden from both. */
+    boolean continues(Survey earlier, Collection<Member> members) {
+        return agrees(earlier, members, Profile::life);
+    }
+
+    private boolean agrees(Survey earlier, Collection<Member> members, Function<Profile, ?> field) {
         return members.stream().allMatch(member -> {
             Profile now = profiles.get(member);
             Profile then = earlier.profiles.get(member);
-            return now != null
-                    && then != null
-                    && now.life() == then.life()
-                    && now.lastEntry().equals(then.lastEntry());
+            return now != null && then != null && field.apply(now).equals(field.apply(then));
         });
     }
 

@@ -14,7 +14,6 @@ import io.waybill.ledger.raft.guard.LedgerClock.Reading;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
@@ -68,8 +67,8 @@ public final class Surveyor {
     }
 
     public void serve(Dispatcher dispatcher, Vouching vouching, BooleanSupplier ready) {
-        long life = new SecureRandom().nextLong();
         dispatcher.answer(Topic.PROFILE, (asker, _) -> {
+            guard.heardFrom(asker);
             // These come before the log is read, so that the log has all that the node held when they were true.
             boolean witness = guard.isTrusted()
                     && !vouching.isVouching()
@@ -90,8 +89,9 @@ public final class Surveyor {
                     engine.roster().voters(),
                     guard.memory(),
                     marks.areStored(),
-                    life,
-                    witness);
+                    engine.life(),
+                    witness,
+                    marks.terms().last());
             return CompletableFuture.completedFuture(profile.pack());
         });
     }

@@ -3,43 +3,66 @@ package io.waybill.ledger.raft.bridge;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.conf.Configuration;
-import com.alipay.sofa.jraft.entity.Ballot;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
-import java.util.List;
+import io.waybill.ledger.raft.engine.ExtraField;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** The candidate is one of five voters, and so needs two more. */
 class PollTest {
-    private static final List<PeerId> VOTERS =
-            IntStream.range(0, 5).mapToObj(i -> new PeerId("n" + i, 1)).toList();
+    private final Poll poll = new Poll(7, voters -> voters.size() >= 2);
+
+    /** A voter that is asked as it is made. */
+    private final class Voter {
+        boolean grants = true;
+        long life;
+        final CompletableFuture<Boolean> counted;
+
+        Voter(String name) {
+            counted = poll.ask(new PeerId(name, 1), this::answer).thenApply(RequestVoteResponse::getGranted);
+        }
+
+        private CompletableFuture<RequestVoteResponse> answer() {
+            return completedFuture(RequestVoteResponse.newBuilder()
+                    .setTerm(poll.term())
+                    .setGranted(grants)
+                    .mergeUnknownFields(ExtraField.LIFE.with(life))
+                    .build());
+        }
+    }
 
     @Test
     void aVoteThatWasForgottenWhileTheCandidatePausedDoesNotCount() {
-        Ballot votes = new Ballot();
-        votes.init(new Configuration(VOTERS), null);
-        votes.grant(VOTERS.getFirst());
-        Poll poll = new Poll(7, votes);
-        AtomicBoolean remembers = new AtomicBoolean(true);
+        Voter forgetful = new Voter("a");
+        assertThat(forgetful.counted).isNotDone();
+        forgetful.grants = false; // It was emptied, and has voted for another in the same term.
 
-        CompletableFuture<Boolean> forgetful = ask(poll, 1, remembers);
-        assertThat(ask(poll, 2, new AtomicBoolean(false))).isCompletedWithValue(false);
-        assertThat(forgetful).isNotDone();
-        remembers.set(false); // it was emptied, and has voted for another in the same term
+        Voter second = new Voter("b");
+        assertThat(forgetful.counted).isCompletedWithValue(false);
+        assertThat(second.counted).isNotDone();
 
-        assertThat(ask(poll, 3, new AtomicBoolean(true))).isCompletedWithValue(true);
-        assertThat(forgetful).isCompletedWithValue(false);
-        assertThat(ask(poll, 4, new AtomicBoolean(true))).isCompletedWithValue(true);
+        assertThat(new Voter("c").counted).isCompletedWithValue(true);
+        assertThat(second.counted).isCompletedWithValue(true);
     }
 
-    private static CompletableFuture<Boolean> ask(Poll poll, int voter, AtomicBoolean grants) {
-        RequestVoteResponse.Builder answer = RequestVoteResponse.newBuilder().setTerm(poll.term());
-        return poll.ask(
-                        VOTERS.get(voter),
-                        () -> completedFuture(answer.setGranted(grants.get()).build()))
-                .thenApply(RequestVoteResponse::getGranted);
+    @Test
+    void votersThatNeverKnewTheTermAtOneMomentElectNobody() {
+        Voter first = new Voter("a");
+        first.life++;
+        Voter second = new Voter("b");
+        second.life++;
+        Voter third = new Voter("c");
+
+        assertThat(CompletableFuture.anyOf(first.counted, second.counted, third.counted))
+                .isNotDone();
+    }
+
+    @Test
+    void aRefusalComesAtOnce() {
+        RequestVoteResponse refusal =
+                RequestVoteResponse.newBuilder().setTerm(8).setGranted(false).build();
+
+        assertThat(poll.ask(new PeerId("a", 1), () -> completedFuture(refusal))).isCompletedWithValue(refusal);
     }
 }

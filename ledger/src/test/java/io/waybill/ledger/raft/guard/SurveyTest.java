@@ -29,7 +29,7 @@ class SurveyTest {
         byte[] packed = profile(1, 10).pack();
 
         assertThat(Profile.unpack(packed)).isEqualTo(profile(1, 10));
-        assertThat(Profile.unpack(Arrays.copyOf(packed, packed.length - Long.BYTES - 1)))
+        assertThat(Profile.unpack(Arrays.copyOf(packed, packed.length - Long.BYTES - 2)))
                 .returns(new LogId(10, 1), Profile::lastEntry)
                 .returns(false, Profile::witness);
     }
@@ -56,6 +56,7 @@ class SurveyTest {
                 Profile.Memory.WHOLE,
                 true,
                 life,
-                true);
+                true,
+                0);
     }
 }
