@@ -1,5 +1,7 @@
 package io.waybill.tables.gzip;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.primitives.Bytes;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -7,12 +9,12 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Deflates a few entries that the next commit will change, several times as fast as zlib does. It takes the first long
+ * Deflates a short text that the next commit will change, several times as fast as zlib does. It takes the first long
  * match that it finds, and uses the fixed codes of RFC 1951, so there are no code tables to build or to send.
  */
-final class QuickDeflater {
+public final class QuickDeflater {
     /** Deflate looks back this far, so in a text of this length any match may be used. */
-    static final int MAX_BYTES = 32 << 10;
+    public static final int MAX_BYTES = 32 << 10;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -23,6 +25,7 @@ final class QuickDeflater {
     private static final int MOST_MATCH = 257;
     private static final int FIXED_BLOCK = 0b010;
     private static final int END_OF_BLOCK = 256;
+    private static final byte[] EMPTY_LAST_BLOCK = {0b011, 0};
 
     private final byte[] in;
     private final int hashBits;
@@ -41,6 +44,12 @@ final class QuickDeflater {
     /** As {@link Deflaters#deflate}. */
     static byte[] deflate(byte[] before, byte[] text) {
         return new QuickDeflater(Bytes.concat(before, text)).from(before.length);
+    }
+
+    /** A stream that is complete in itself. */
+    public static byte[] deflateWhole(byte[] text) {
+        checkArgument(text.length <= MAX_BYTES);
+        return Bytes.concat(new QuickDeflater(text).from(0), EMPTY_LAST_BLOCK);
     }
 
     private byte[] from(int start) {

@@ -2,6 +2,9 @@ package io.waybill.tables.manifest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.tables.gzip.QuickDeflater;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.Reservation;
 import java.io.ByteArrayOutputStream;
@@ -17,11 +20,12 @@ import java.util.zip.DeflaterOutputStream;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Writes Avro's container format in memory. It compresses records as they come, so that they need not be kept. */
 final class AvroWriter<T> {
-    /** Below this the header outweighs the records, and setting up a deflater costs more than it saves. */
-    private static final int MIN_DEFLATED_BYTES = 6144;
+    /** Below this the header outweighs the records, and each reader would set up an inflater for little. */
+    private static final int MIN_DEFLATED_BYTES = 2048;
 
     private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
 
@@ -34,6 +38,20 @@ final class AvroWriter<T> {
 
     AvroWriter(AvroFile.RecordWriter<T> writer) {
         this.writer = writer;
+    }
+
+    /** A schema's text for a header. Iceberg's descriptions of the fields are much of a small file, and nothing reads them. */
+    static byte[] withoutDescriptions(String schema) {
+        JsonNode json = JsonUtil.parse(schema, node -> node);
+        removeDescriptions(json);
+        return json.toString().getBytes(UTF_8);
+    }
+
+    private static void removeDescriptions(JsonNode json) {
+        if (json instanceof ObjectNode object) {
+            object.remove("doc");
+        }
+        json.forEach(AvroWriter::removeDescriptions);
     }
 
     void append(T record) {
@@ -99,6 +117,9 @@ final class AvroWriter<T> {
     }
 
     private byte[] deflate() throws IOException {
+        if (block.size() <= QuickDeflater.MAX_BYTES) {
+            return QuickDeflater.deflateWhole(block.toByteArray());
+        }
         ByteArrayOutputStream stored = new ByteArrayOutputStream(block.size() / 2);
         try (Deflater deflater = new Deflater(Deflater.BEST_SPEED, true);
                 OutputStream out = new DeflaterOutputStream(stored, deflater, 8192)) {

@@ -83,9 +83,8 @@ final class ManifestFormat {
     private ManifestFormat(int formatVersion, PartitionSpec spec) {
         this.formatVersion = formatVersion;
         this.partitionFields = spec.partitionType().fields();
-        this.schemaText = forEveryReader(
-                        requireNonNull(emptyManifestsHeader(formatVersion, spec).get(DataFileConstants.SCHEMA)))
-                .getBytes(UTF_8);
+        this.schemaText = AvroWriter.withoutDescriptions(forEveryReader(
+                requireNonNull(emptyManifestsHeader(formatVersion, spec).get(DataFileConstants.SCHEMA))));
         Schema schema = new Schema.Parser().parse(new String(schemaText, UTF_8));
         StructType entryType = AvroSchemaUtil.convert(schema).asStructType();
         this.writer = InternalWriter.create(schema);

@@ -39,11 +39,12 @@ class QuickDeflaterTest {
 
     /** Returns the deflated size. */
     private static int assertSurvives(byte[] text) throws DataFormatException {
-        byte[] deflated = QuickDeflater.deflate(new byte[0], text);
+        byte[] deflated = QuickDeflater.deflateWhole(text);
         try (Inflater zlib = new Inflater(true)) {
             zlib.setInput(deflated);
             byte[] back = new byte[text.length + 1];
             int length = zlib.inflate(back);
+            assertThat(zlib.finished()).isTrue();
             assertThat(zlib.getRemaining()).isZero();
             assertThat(Arrays.mismatch(back, 0, length, text, 0, text.length)).isEqualTo(-1);
         }
