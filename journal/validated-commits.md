@@ -99,9 +99,9 @@ For 60 s on three nodes, pairs of writers raised counters in four tables of form
 Appends, compactions and expiries ran beside them, and one node was killed halfway. Of those updates 5,450 landed, the owner refused 5,322
 and the client 46. Every counter equalled its acknowledgements. Equality deletes, `REPLACE TABLE` and the reuse of a search on another head were only read.
 
-The fault tests' checker does not prove that a 400 had a real cause. It accepts any snapshot after the asserted one, even one that no
-reply showed, and does not look at the file's partition. So an owner that refused every overtaken overwrite would pass it. It never
-asked the cause of a 409 either, and `ValidatedRacesTest` is what compares verdicts.
+The fault tests' checker did not prove that a 400 had a real cause. It accepted any snapshot after the asserted one, so an owner that refused
+every overtaken overwrite would have passed. It now requires a request for that snapshot, or for that file, which changed the same partition, was sent in time and was not refused.
+Partitions are read from what clients sent. It still never asks the cause of a 409, and `ValidatedRacesTest` is what compares verdicts.
 
 ## Not done
 

@@ -22,7 +22,8 @@ import java.util.regex.Pattern;
 /** Checks that each request has one outcome, and that the outcome is the truth. */
 final class OutcomeCheck {
     private static final Pattern LOCATION = Pattern.compile("(\\S+://\\S+) does not exist");
-    private static final Pattern RIVAL = Pattern.compile(Checks.FAILED + ".*, in snapshot (-?\\d+)$");
+    private static final Pattern RIVAL =
+            Pattern.compile(Checks.FAILED + ".* (?<file>\\S+), in snapshot (?<snapshot>-?\\d+)$");
 
     private final Map<String, List<Call>> copies;
     private final SetMultimap<String, String> requestsByPayload = HashMultimap.create();
@@ -95,15 +96,34 @@ final class OutcomeCheck {
         }
     }
 
-    /** For a commit that sent its checks, a conflict is a 400. It must name a snapshot that its writer had not seen. */
+    /**
+     * For a commit that sent its checks, a conflict is a 400. It must name a snapshot that its writer had not seen, by
+     * which another commit had changed the partition that this one replaces.
+     */
     private boolean failedItsChecks(Call call) {
         Part part = call.parts().getFirst();
         Long from = part.checkedFrom();
-        Matcher rival = RIVAL.matcher(call.result().error());
-        return call.result().status() == 400
-                && from != null
-                && rival.find()
-                && lineage.mayBeLater(part.table(), Long.parseLong(rival.group(1)), from);
+        Matcher named = RIVAL.matcher(call.result().error());
+        if (call.result().status() != 400 || from == null || part.partition() == null || !named.find()) {
+            return false;
+        }
+        // An append that leaves its snapshot's id to the catalog is known by its file.
+        return lineage.mayBeLater(part.table(), Long.parseLong(named.group("snapshot")), from)
+                && (mayHaveOvertaken(named.group("snapshot"), call) || mayHaveOvertaken(named.group("file"), call));
+    }
+
+    /** Whether another commit with this payload may have changed the loser's partition before the loser was answered. */
+    private boolean mayHaveOvertaken(String payload, Call loser) {
+        Part lost = loser.parts().getFirst();
+        return !payload.equals(lost.payload())
+                && requestsByPayload.get(payload).stream()
+                        .filter(request -> !wasRefused(request))
+                        .flatMap(request -> copies.getOrDefault(request, List.of()).stream())
+                        .filter(rival -> rival.sent() < loser.ended())
+                        .flatMap(rival -> rival.parts().stream())
+                        .anyMatch(part -> part.payload().equals(payload)
+                                && part.table().equals(lost.table())
+                                && Objects.equals(part.partition(), lost.partition()));
     }
 
     private void checkRefusal(Call call, Part part) {

@@ -27,14 +27,16 @@ public record Call(
      * @param payload the snapshot id that the client chose, or else the first file that it names
      * @param strictBase the snapshot that must be the parent, if the client asserted one and allowed no rebase
      * @param checkedFrom the snapshot after which the catalog is to look for conflicts, if the client sent its checks
+     * @param partition the one whose files it changes, if the request shows that
      */
     public record Part(
             String table,
             String payload,
             @Nullable Long strictBase,
-            @Nullable Long checkedFrom) {
+            @Nullable Long checkedFrom,
+            @Nullable String partition) {
         public Part(String table, String payload, @Nullable Long strictBase) {
-            this(table, payload, strictBase, null);
+            this(table, payload, strictBase, null, null);
         }
     }
 

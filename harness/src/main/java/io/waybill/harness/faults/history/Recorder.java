@@ -20,6 +20,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /** Reads requests and replies as the protocol defines them, and enters them in the history. */
@@ -79,7 +80,12 @@ public final class Recorder {
         List<Part> parts = new ArrayList<>();
         if (message.path().endsWith("/append")) {
             JsonNode file = body.has("data-files") ? body.at("/data-files/0/file-path") : body.at("/manifests/0");
-            parts.add(new Part(table, body.path("snapshot-id").asText(file.asText()), null));
+            String partition = body.at("/data-files/0/partition")
+                    .valueStream()
+                    .map(JsonNode::asText)
+                    .findFirst()
+                    .orElse(null);
+            parts.add(new Part(table, body.path("snapshot-id").asText(file.asText()), null, null, partition));
         }
         Iterable<JsonNode> changes = body.has("table-changes") ? body.get("table-changes") : List.of(body);
         for (JsonNode change : changes) {
@@ -93,10 +99,22 @@ public final class Recorder {
                     : null;
             for (JsonNode snapshot : change.findValues("snapshot")) {
                 Long base = strict ? number(snapshot.path("parent-snapshot-id")) : null;
-                parts.add(new Part(name, snapshot.path("snapshot-id").asText(), base, checkedFrom));
+                parts.add(new Part(
+                        name, snapshot.path("snapshot-id").asText(), base, checkedFrom, partitionOf(snapshot)));
             }
         }
         return parts;
+    }
+
+    /** A summary has a key such as {@code partitions.part=0} if its table asks for that. */
+    private static @Nullable String partitionOf(JsonNode snapshot) {
+        return snapshot.path("summary")
+                .propertyStream()
+                .map(Map.Entry::getKey)
+                .filter(key -> key.startsWith(SnapshotSummary.CHANGED_PARTITION_PREFIX))
+                .map(key -> key.substring(key.indexOf('=') + 1))
+                .findFirst()
+                .orElse(null);
     }
 
     private Result result(String table, Message message, Answer answer) {

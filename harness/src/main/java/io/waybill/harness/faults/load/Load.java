@@ -192,6 +192,9 @@ public final class Load {
                 number % 2 == 0 ? "2" : "3",
                 "commit.manifest.min-count-to-merge",
                 "10",
+                // Summaries then name their partition, by which the checker knows a real conflict.
+                "write.summary.partition-limit",
+                "1",
                 "waybill.rebase.no-merges",
                 "true",
                 "waybill.rebase.enabled",

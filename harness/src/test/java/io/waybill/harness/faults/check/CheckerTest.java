@@ -222,16 +222,29 @@ class CheckerTest {
 
     @Test
     void aFailedCheckMustNameASnapshotThatItsWriterHadNotSeen() {
-        String refusal = "Validation failed: Found conflicting files: s3://w/f, in snapshot 11";
-        change("r", 0, 1, error(400, refusal), new Part("a", "20", null, 10L));
+        change("rival", 0, 1, status(0), inPartition("11", "0"));
+        failCheck("r", 10L);
         assertBroken();
-        change("s", 0, 1, error(400, refusal), new Part("a", "21", null, 11L));
+        failCheck("s", 11L);
         assertBroken(Promise.NO_FALSE_REFUSAL);
     }
 
     @Test
+    void aFailedCheckNeedsARivalThatMayHaveChangedItsPartitionByThen() {
+        failCheck("r", 10L);
+        assertBroken(Promise.NO_FALSE_REFUSAL);
+        change("elsewhere", 0, 1, status(0), inPartition("11", "1"));
+        change("refused", 0, 1, status(409), inPartition("11", "0"));
+        change("too late", 6, 7, status(0), inPartition("11", "0"));
+        assertBroken(Promise.NO_FALSE_REFUSAL);
+        change("append", 0, 1, status(0), inPartition("s3://w/f", "0"));
+        assertBroken();
+    }
+
+    @Test
     void aCommitWithoutChecksCannotFailThem() {
-        change("r", 0, 1, error(400, "Validation failed: s3://w/f, in snapshot 11"), part("a", 20));
+        change("rival", 0, 1, status(0), inPartition("11", "0"));
+        failCheck("r", null);
         assertBroken(Promise.NO_FALSE_REFUSAL);
     }
 
@@ -359,6 +372,15 @@ class CheckerTest {
 
     private void change(String request, long sent, long ended, Result result, Part... parts) {
         history.calls().add(new Call(NODE, Kind.CHANGE, request, 0, List.of(parts), sent, ended, result));
+    }
+
+    private void failCheck(String request, Long checkedFrom) {
+        Result refusal = error(400, "Validation failed: Found conflicting files: s3://w/f, in snapshot 11");
+        change(request, 4, 5, refusal, new Part("a", "20", null, checkedFrom, "0"));
+    }
+
+    private static Part inPartition(String payload, String partition) {
+        return new Part("a", payload, null, null, partition);
     }
 
     private void load(long sent, long ended, String name, long version) {
