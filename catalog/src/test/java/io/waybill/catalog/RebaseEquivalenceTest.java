@@ -1,25 +1,19 @@
 package io.waybill.catalog;
 
+import static io.waybill.catalog.ScannedFiles.SAME_THREAD;
+import static io.waybill.catalog.ScannedFiles.describe;
+import static io.waybill.catalog.ScannedFiles.tasks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
@@ -32,7 +26,6 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryCatalog;
-import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -47,7 +40,6 @@ class RebaseEquivalenceTest {
     private static final int SEEDS = Integer.getInteger("seeds", 24);
     private static final int STEPS = 90;
     private static final List<String> BRANCHES = List.of("main", "main", "side");
-    private static final ExecutorService SAME_THREAD = MoreExecutors.newDirectExecutorService();
     private static final Map<String, Integer> REBASED = new ConcurrentHashMap<>();
 
     private final TestCatalog catalog = new TestCatalog();
@@ -72,15 +64,14 @@ class RebaseEquivalenceTest {
             @Nullable Snapshot sent,
             Request request) {}
 
-    private record Live(long dataSequence, long fileSequence, Set<String> deletes) {}
-
     static IntStream seeds() {
         return IntStream.range(0, SEEDS);
     }
 
     @AfterAll
     static void everyKindOfCommitWasRebasedSomewhere() {
-        assertThat(REBASED.keySet()).containsExactlyInAnyOrder("fast append", "merge append", "endpoint", "compaction");
+        assertThat(REBASED.keySet())
+                .containsExactlyInAnyOrder("fast append", "merge append", "endpoint", "compaction", "delete");
     }
 
     @ParameterizedTest
@@ -243,32 +234,6 @@ class RebaseEquivalenceTest {
                                     : expected.get(path).file().firstRowId()));
             actual.forEach((path, task) -> rowIds.put(path, task.file().firstRowId()));
             assertThat(rowIds.values()).doesNotHaveDuplicates().allMatch(id -> id % 10 == 0);
-        }
-    }
-
-    private static Map<String, Live> describe(Map<String, FileScanTask> tasks) {
-        Map<String, Live> live = new TreeMap<>();
-        tasks.forEach((path, task) -> live.put(
-                path,
-                new Live(
-                        task.file().dataSequenceNumber(),
-                        task.file().fileSequenceNumber(),
-                        task.deletes().stream().map(DeleteFile::location).collect(Collectors.toSet()))));
-        return live;
-    }
-
-    /** In order of arrival, so that a seed picks the same files on every run. */
-    private static Map<String, FileScanTask> tasks(Table table, String branch) {
-        try (CloseableIterable<FileScanTask> tasks =
-                table.newScan().useRef(branch).planWith(SAME_THREAD).planFiles()) {
-            Map<String, FileScanTask> byPath = new LinkedHashMap<>();
-            Lists.newArrayList(tasks).stream()
-                    .sorted(Comparator.comparing(task -> task.file().fileSequenceNumber()))
-                    .forEach(task ->
-                            assertThat(byPath.put(task.file().location(), task)).isNull());
-            return byPath;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
         }
     }
 }

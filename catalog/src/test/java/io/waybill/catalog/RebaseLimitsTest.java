@@ -21,22 +21,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RebaseLimitsTest extends OnOneTable {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-            engine-name=trino                                       | false | 409
-            trino_query_id=1                                        | false | 409
-            engine-name=trino                                       | true  | 200
-            engine-name=spark engine-version=3.5.6-amzn-1           | false | 409
-            engine-name=spark engine-version=4.0.1                  | true  | 409
-            spark.app.id=1                                          | false | 409
-            spark.app.id=1 spark.sql.streaming.epochId=3            | false | 200
-            engine-name=spark engine-version=4.1.0                  | false | 200
-            engine-name=spark engine-version=10.0                   | false | 200
-            engine-name=flink flink.job-id=1                        | false | 200
-            kafka.connect.offsets.control.group={}                  | false | 200
-            app=notebook                                            | false | 409
-            app=notebook                                            | true  | 409
+            trino_query_id=1                                              | false | 409
+            trino_query_id=1                                              | true  | 200
+            engine-name=trino                                             | true  | 409
+            spark.app.id=1 engine-name=spark engine-version=3.5.6-amzn-1  | false | 409
+            spark.app.id=1 engine-name=spark engine-version=4.0.1         | true  | 409
+            spark.app.id=1                                                | false | 409
+            spark.app.id=1 spark.sql.streaming.epochId=3                  | false | 200
+            engine-name=spark engine-version=4.1.0                        | false | 409
+            spark.app.id=1 engine-name=spark engine-version=4.1.0         | false | 200
+            spark.app.id=1 engine-name=spark engine-version=10.0          | false | 200
+            engine-name=flink flink.job-id=1                              | false | 200
+            kafka.connect.offsets.control.group={}                        | false | 200
+            app=notebook                                                  | false | 409
+            app=notebook                                                  | true  | 409
             """)
-    void thePropertyCoversNoCommitThatMayBeAMerge(String summary, boolean withStatistics, int status) {
-        table.updateProperties().remove("waybill.rebase.no-merges").commit();
+    void noCommitThatMayBeAMergeIsRebasedByDefault(String summary, boolean withStatistics, int status) {
+        table.updateProperties()
+                .remove("waybill.rebase.enabled")
+                .remove("waybill.rebase.no-merges")
+                .commit();
         Prepared late = Prepared.append(
                 table, Splitter.on(' ').withKeyValueSeparator('=').split(summary), List.of(file(table)));
         ObjectNode request = late.request();

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +72,5 @@ public final class Inherited {
     public @Nullable String get(Definition table, String property) {
         String own = table.metadata().properties().get(property);
         return own != null ? own : get(property);
-    }
-
-    public Predicate<Definition> enables(String property) {
-        return table -> Boolean.parseBoolean(get(table, property));
     }
 }

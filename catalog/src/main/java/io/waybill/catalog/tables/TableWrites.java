@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Streams;
+import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Decider;
@@ -326,12 +327,11 @@ public final class TableWrites {
             JsonNode json,
             boolean aged,
             boolean needsFile) {
-        Boolean header = aged ? Boolean.FALSE : request.caller().rebase();
-        Inherited inherited = header == null
-                ? Inherited.current(ledger, name.namespace())
-                : Inherited.from(ledger.rows(), name.namespace());
-        RebaseConsent consent = new RebaseConsent(
-                header, inherited.enables(RebaseConsent.ENABLED), inherited.enables(RebaseConsent.NO_MERGES));
+        Caller caller = request.caller();
+        RebaseConsent consent = aged || Boolean.FALSE.equals(caller.rebase())
+                ? RebaseConsent.WITHHELD
+                : new RebaseConsent(
+                        caller.rebase(), caller.principal().name(), Inherited.current(ledger, name.namespace())::get);
         Sender sender = new Sender(
                 request.parameters().getOrDefault("library", ""),
                 request.caller().key() != null);

@@ -1,6 +1,7 @@
 package io.waybill.tables.commit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
@@ -13,8 +14,10 @@ import io.waybill.tables.commit.definition.UpdateLimits;
 import io.waybill.tables.commit.delta.SentSnapshot;
 import io.waybill.tables.commit.fileguard.GainedCompactions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
+import io.waybill.tables.commit.rebase.Reach;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.rebase.RebaseRules;
+import io.waybill.tables.commit.rebase.WriteKind;
 import io.waybill.tables.commit.validation.SentChecks;
 import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
@@ -61,6 +64,9 @@ public final class StandardCommit implements Change {
     private final SharedPuffinFiles puffinFiles;
     private final @Nullable Validation validation;
 
+    /** Those of its snapshots. Empty unless it does nothing but put snapshots on branches. */
+    private final Set<WriteKind> kinds;
+
     /** @param checks those that came with its only snapshot, which then take the place of consent to a rebase */
     public StandardCommit(
             UpdateTableRequest request,
@@ -102,6 +108,7 @@ public final class StandardCommit implements Change {
             }
         }
         this.validation = checks == null ? null : validationOf(checks, snapshots);
+        this.kinds = onlyExtendsBranches() ? kindsOfSnapshots() : Set.of();
     }
 
     /** Null if the snapshot begins its branch, so that the commit is strict. */
@@ -214,6 +221,9 @@ public final class StandardCommit implements Change {
 
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {
         Set<String> overtaken = overtakenBranches(draft);
+        if (kinds.stream().allMatch(WriteKind::isAppend) && reach(draft) == Reach.ANYTHING) {
+            draft.markBlind();
+        }
         gained.note(draft);
         Definition before = draft.isNew() ? null : draft.definition();
         StalePlans.refuse(draft, updates, requirements, expiry);
@@ -279,15 +289,33 @@ public final class StandardCommit implements Change {
             if (!branches.containsValue(branch) || ref == null || ref.isTag() || !buildsOn(assertion)) {
                 throw Requirements.failed(assertion, draft, "");
             }
-            if (!isMovable(draft)) {
-                boolean couldRebase = addsOnlyMovables()
-                        && !Encryption.isOn(draft.definition())
-                        && sent.firstEntry().getValue().sent().is(DataOperations.APPEND);
-                throw Requirements.failed(assertion, draft, couldRebase ? consent.advice(mayBeMerge()) : "");
+            SnapshotInfo first = firstOn(branch);
+            Reach needed = Reach.between(draft.lineage(), first.parentId(), ref.snapshotId());
+            if (!reach(draft).includes(needed)) {
+                throw Requirements.failed(assertion, draft, advice(draft, first, ref.snapshotId(), needed));
             }
             overtaken.add(branch);
         }
         return overtaken;
+    }
+
+    private SnapshotInfo firstOn(String branch) {
+        return sent.values().stream()
+                .map(SentSnapshot::sent)
+                .filter(snapshot -> branch.equals(branches.get(snapshot.id())))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** None if the commit would be refused under any setting. */
+    private String advice(Draft draft, SnapshotInfo first, long headId, Reach needed) {
+        try {
+            RebaseRules.requireLineage(draft.lineage(), first.parentId(), headId, first.summary());
+            RebaseRules.requireSchema(draft.definition(), first.schemaId());
+        } catch (Refusal _) {
+            return "";
+        }
+        return Encryption.isOn(draft.definition()) ? "" : consent.advice(draft.definition(), kinds, needed);
     }
 
     /** A snapshot that starts elsewhere than at the asserted head, or at none, may be meant to discard what lies between. */
@@ -312,12 +340,17 @@ public final class StandardCommit implements Change {
 
     @Override
     public boolean isMovable(Draft draft) {
-        return !draft.isNew()
-                && !Encryption.isOn(draft.definition())
-                && (validation != null || (addsOnlyMovables() && consent.covers(draft.definition(), mayBeMerge())));
+        return reach(draft) != Reach.NOTHING;
     }
 
-    private boolean mayBeMerge() {
+    private Reach reach(Draft draft) {
+        if (draft.isNew() || Encryption.isOn(draft.definition())) {
+            return Reach.NOTHING;
+        }
+        return validation != null ? Reach.ANYTHING : consent.reach(draft.definition(), kinds);
+    }
+
+    private Set<WriteKind> kindsOfSnapshots() {
         Set<Long> withStatistics = new HashSet<>();
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.SetStatistics set) {
@@ -326,21 +359,19 @@ public final class StandardCommit implements Change {
         }
         return sent.values().stream()
                 .map(SentSnapshot::sent)
-                .anyMatch(snapshot -> RebaseConsent.mayBeMerge(snapshot, withStatistics.contains(snapshot.id())));
+                .map(snapshot -> WriteKind.of(snapshot, withStatistics.contains(snapshot.id())))
+                .collect(toSet());
     }
 
-    /** Whether it does nothing but put appends and compactions on branches. */
-    private boolean addsOnlyMovables() {
-        return !sent.isEmpty()
-                && updates.stream().allMatch(update -> switch (update) {
-                    case MetadataUpdate.AddSnapshot add ->
-                        branches.containsKey(add.snapshot().snapshotId());
-                    case MetadataUpdate.SetSnapshotRef ref ->
-                        Updates.refOf(ref).isBranch() && ref.name().equals(branches.get(ref.snapshotId()));
-                    case MetadataUpdate.SetStatistics _, MetadataUpdate.RemoveStatistics _ -> true;
-                    default -> false;
-                })
-                && sent.values().stream().allMatch(snapshot -> RebaseRules.isMovable(snapshot.sent()));
+    private boolean onlyExtendsBranches() {
+        return updates.stream().allMatch(update -> switch (update) {
+            case MetadataUpdate.AddSnapshot add ->
+                branches.containsKey(add.snapshot().snapshotId());
+            case MetadataUpdate.SetSnapshotRef ref ->
+                Updates.refOf(ref).isBranch() && ref.name().equals(branches.get(ref.snapshotId()));
+            case MetadataUpdate.SetStatistics _, MetadataUpdate.RemoveStatistics _ -> true;
+            default -> false;
+        });
     }
 
     /** REPLACE TABLE asserts nothing about the old history, but always sets the schema, the spec and the sort order. */
@@ -359,6 +390,9 @@ public final class StandardCommit implements Change {
         private final Uploads uploads;
         private final Map<Long, SnapshotInfo> renumbered = new HashMap<>();
         private final Set<Long> rebased = new HashSet<>();
+
+        /** Whether a commit to another branch has taken the numbers of the snapshots from here on. */
+        private boolean lostNumbers;
 
         Placement(Draft draft, Set<String> overtaken, Uploads uploads) {
             this.draft = draft;
@@ -398,8 +432,12 @@ public final class StandardCommit implements Change {
                         info.id(), snapshot.addUnder(draft, formatVersion, parentId, inRequest, false, null, uploads));
             } else if (follows && info.keyId() != null) {
                 throw Refusal.lostRace("Snapshot " + info.id() + " is encrypted, and its parent had to be renumbered");
-            } else if (follows || (parentId == null && info.keyId() == null) || isMovable(draft)) {
+            } else if (follows || (parentId == null && info.keyId() == null) || mayRenumber(info, formatVersion)) {
                 boolean moves = rebased.contains(info.id());
+                lostNumbers |= !follows && parentId != null;
+                if (lostNumbers) {
+                    snapshot.requireRenumberable(draft.lineage(), inRequest);
+                }
                 ManifestRebaser.Opener validated = moves && validation != null ? validation.openerOn(parentId) : null;
                 renumbered.put(
                         info.id(),
@@ -410,6 +448,20 @@ public final class StandardCommit implements Change {
                 throw Refusal.lostRace(
                         "Another commit has taken the sequence number or row ids of snapshot " + info.id());
             }
+        }
+
+        /**
+         * Whether a snapshot that stays on its parent may get new numbers. If that parent is its branch's head, a retry
+         * would read and validate the same history, whatever the snapshot does.
+         */
+        private boolean mayRenumber(SnapshotInfo snapshot, int formatVersion) {
+            return reach(draft) == Reach.ANYTHING
+                    || (!kinds.isEmpty()
+                            && snapshot.keyId() == null
+                            && !Encryption.isOn(draft.definition())
+                            && (formatVersion < 3 || snapshot.firstRowId() != null)
+                            && draft.headOf(requireNonNull(branches.get(snapshot.id()))) != null
+                            && consent.isGiven(draft.definition()));
         }
 
         /** Another try can win only if the writer has missed an upgrade, which a parent in the new format rules out. */

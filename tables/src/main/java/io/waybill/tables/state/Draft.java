@@ -84,6 +84,7 @@ public final class Draft {
     private @Nullable SnapshotInfo lastAdded;
     private boolean mainMoved;
     private boolean rebased;
+    private boolean blind;
     private @Nullable String adoptedFile;
     private Function<String, List<Lineage>> tablesByUuid = _ -> List.of();
 
@@ -156,6 +157,11 @@ public final class Draft {
     /** Notes that a snapshot goes on a newer parent than its writer saw. */
     public void markRebased() {
         rebased = true;
+    }
+
+    /** Notes that the appends which it gets from now on do not depend on what the table holds. */
+    public void markBlind() {
+        blind = true;
     }
 
     public boolean isRebased() {
@@ -255,7 +261,7 @@ public final class Draft {
         }
         Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), snapshot.json());
-        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source, liveFiles);
+        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind);
         raiseCounters(
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))

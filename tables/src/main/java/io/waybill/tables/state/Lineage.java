@@ -7,6 +7,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotRefParser;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,8 @@ public final class Lineage {
      * @param source a hash of the files that its writer sent, which tells a resend from a different attempt
      * @param line see {@link Ancestry}
      * @param liveFiles those that its manifest list counts, or 0 if it was registered or an earlier release landed it
+     * @param lastNonAppend the serial of the newest among it and its ancestors that is not known to be an append, or 0
+     * @param lastNonBlind the same for an append that did not depend on what the table held
      */
     public record Landed(
             Receipt receipt,
@@ -36,6 +39,8 @@ public final class Lineage {
             long source,
             long line,
             long liveFiles,
+            long lastNonAppend,
+            long lastNonBlind,
             boolean retained) {
         public Ancestry.Place place() {
             return new Ancestry.Place(line, serial);
@@ -75,6 +80,8 @@ public final class Lineage {
                 in.fixed(),
                 in.hasMore() ? in.number() : runStart,
                 in.hasMore() ? in.number() : 0,
+                in.hasMore() ? in.number() : serial,
+                in.hasMore() ? in.number() : serial,
                 row != null);
     }
 
@@ -133,7 +140,14 @@ public final class Lineage {
         return ancestry().contains(descendantId, snapshot.place()) == Ancestry.Answer.YES;
     }
 
-    void add(SnapshotInfo snapshot, long ordinal, long stamp, long serial, long source, long liveFiles) {
+    void add(
+            SnapshotInfo snapshot,
+            long ordinal,
+            long stamp,
+            long serial,
+            long source,
+            long liveFiles,
+            boolean isBlind) {
         long parentId = requireNonNullElse(snapshot.parentId(), Receipt.NO_SNAPSHOT);
         Landed parent = snapshot.parentId() == null ? null : landed(parentId);
         Packer out = new Packer()
@@ -151,10 +165,12 @@ public final class Lineage {
         }
         MissingParents.requireNone(this, snapshot.id());
         out.number(runStart).fixed(run != null ? run.runParentId : parentId).fixed(source);
-        if (line != runStart || liveFiles > 0) {
-            out.number(line);
-        }
-        rows.put(key(snapshot.id()), (liveFiles > 0 ? out.number(liveFiles) : out).pack());
+        boolean appends = snapshot.is(DataOperations.APPEND) && (parent != null || snapshot.parentId() == null);
+        out.number(line)
+                .number(liveFiles)
+                .number(!appends ? serial : parent == null ? 0 : parent.lastNonAppend)
+                .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
+        rows.put(key(snapshot.id()), out.pack());
     }
 
     /** Returns whether the table had the snapshot. */

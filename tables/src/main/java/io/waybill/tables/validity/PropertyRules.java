@@ -74,7 +74,7 @@ public final class PropertyRules {
                     rule.accept(value);
                 }
             });
-            if (name.startsWith("waybill.") && name.endsWith(".enabled")) {
+            if (name.startsWith("waybill.rebase.") || (name.startsWith("waybill.") && name.endsWith(".enabled"))) {
                 TRUE_OR_FALSE.accept(value);
             } else if (RULES.containsKey(name)) {
                 RULES.get(name).accept(value);

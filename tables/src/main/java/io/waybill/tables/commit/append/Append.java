@@ -15,6 +15,7 @@ import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.delta.SentFiles;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
+import io.waybill.tables.commit.rebase.WriteKind;
 import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
@@ -77,7 +78,7 @@ public final class Append implements Change {
         this.request = Refusal.ifInvalid(() -> AppendRequest.parse(body));
         this.snapshotId = requireNonNullElse(request.snapshotId(), random.nextLong(1, Long.MAX_VALUE));
         this.source = request.source();
-        this.mayRebase = mayRebase && RebaseRules.isBlind(request.summary());
+        this.mayRebase = mayRebase && !WriteKind.readTheTable(request.summary());
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.requestUploads = requestUploads;
@@ -187,6 +188,9 @@ public final class Append implements Change {
             }
             RebaseRules.requireLineage(draft.lineage(), request.baseId(), headId, request.summary());
             draft.markRebased();
+        }
+        if (mayRebase) {
+            draft.markBlind();
         }
 
         Written own = write(draft.definition());

@@ -323,6 +323,11 @@ public final class SentSnapshot {
                 list.get().stream().filter(it -> it.snapshotId() == sent.id()).toList());
     }
 
+    /** See {@link RebaseRules#requireRenumberable}. */
+    public void requireRenumberable(Lineage table, @Nullable SentSnapshot parentInRequest) {
+        RebaseRules.requireRenumberable(inspect(table, parentInRequest));
+    }
+
     /** See {@link ManifestRebaser#toOpen}. */
     public List<Manifest> toRewrite(Lineage table, List<Manifest> head, boolean all) {
         return ManifestRebaser.toOpen(inspect(table, null), head, all);
@@ -358,7 +363,7 @@ public final class SentSnapshot {
                 : manifests.parents().get(table, parentId);
         List<Manifest> onto = Listed.manifestsOf(parent);
         if (rebased) {
-            RebaseRules.requireFiles(read, validated != null);
+            RebaseRules.requireFiles(read, formatVersion, validated != null);
             if (validated == null) {
                 RebaseRules.requireNoNewDeletes(
                         draft.definition(), read, onto, baseSequence(table, parentInRequest), manifests);

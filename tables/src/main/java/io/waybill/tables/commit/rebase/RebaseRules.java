@@ -10,7 +10,6 @@ import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Lineage;
-import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,12 +18,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.types.CheckCompatibility;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
@@ -33,28 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** When a commit may land on a newer snapshot than the one it was built on. Any doubt is a conflict. */
 public final class RebaseRules {
-    /** Summary keys which show that the write read the table, or checked it for an earlier copy of itself. */
-    private static final List<String> READ_THE_TABLE = List.of(
-            "spark.merge-into.",
-            "spark.update.",
-            "spark.delete.",
-            "dependsOnTables",
-            SnapshotSummary.STAGED_WAP_ID_PROP,
-            SnapshotSummary.PUBLISHED_WAP_ID_PROP,
-            SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
-
     private RebaseRules() {}
-
-    public static boolean isMovable(SnapshotInfo snapshot) {
-        return (snapshot.is(DataOperations.APPEND) || snapshot.is(DataOperations.REPLACE))
-                && snapshot.keyId() == null
-                && isBlind(snapshot.summary());
-    }
-
-    public static boolean isBlind(Map<String, String> summary) {
-        return summary.keySet().stream()
-                .noneMatch(key -> READ_THE_TABLE.stream().anyMatch(key::startsWith));
-    }
 
     /** The base must be an ancestor of the head, with no commit of the same stream in between. */
     public static void requireLineage(
@@ -131,14 +107,42 @@ public final class RebaseRules {
         return defaulted.isEmpty() ? current : TypeUtil.selectNot(current, defaulted);
     }
 
-    /** @param isValidated whether its own checks have passed, without which it may add no deletes */
-    public static void requireFiles(Delta delta, boolean isValidated) {
-        boolean addsDeletes = !delta.added().stream().allMatch(FileEntry::isData);
-        if (!delta.exact()
-                || (addsDeletes && !isValidated)
-                || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+    /**
+     * A snapshot's files must be what its summary made it out to be, since that decided how far it may move.
+     *
+     * @param isValidated whether its own checks have passed, so that its summary decided nothing
+     */
+    public static void requireFiles(Delta delta, int formatVersion, boolean isValidated) {
+        requireRenumberable(delta);
+        List<FileEntry> deletes = Delta.filter(delta.added(), file -> !file.isData());
+        if (formatVersion >= 3 && deletes.stream().anyMatch(file -> !file.isVector() && !file.deletesByEquality())) {
+            throw Refusal.lostRace("Cannot rebase: the table now takes deletion vectors, and no position delete file");
+        }
+        if (!isValidated && !deletes.isEmpty() && !mayAdd(deletes, delta)) {
             throw Refusal.lostRace(
-                    "Cannot rebase: snapshot " + delta.snapshot().id() + " is no plain append or compaction");
+                    "Cannot rebase: the deletes of snapshot " + delta.snapshot().id() + " only fit its own parent");
+        }
+    }
+
+    private static boolean mayAdd(List<FileEntry> deletes, Delta delta) {
+        return switch (WriteKind.of(delta.snapshot(), false)) {
+            case STREAMED_UPSERT -> {
+                Set<String> own = Delta.identities(delta.added());
+                yield delta.removed().stream().noneMatch(FileEntry::isData)
+                        && deletes.stream()
+                                .map(FileEntry::referencedFile)
+                                .allMatch(target -> target == null || own.contains(target));
+            }
+            case COMPACTION_OF_DELETES, ROW_LEVEL, OPAQUE -> deletes.stream().noneMatch(FileEntry::deletesByEquality);
+            case BLIND_APPEND, UNPROVEN_APPEND, COMPACTION, PINNED -> false;
+        };
+    }
+
+    /** A file that spells out its row ids, or that no entry declares, would keep numbers that a rival has taken. */
+    public static void requireRenumberable(Delta delta) {
+        if (!delta.exact() || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: the files of snapshot " + delta.snapshot().id() + " cannot be given new numbers");
         }
     }
 

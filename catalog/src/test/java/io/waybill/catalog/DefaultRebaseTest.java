@@ -1,0 +1,156 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.EngineStatement.COMPACTION;
+import static io.waybill.catalog.EngineStatement.COMPACTION_OF_DELETES;
+import static io.waybill.catalog.EngineStatement.FLINK_APPEND;
+import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
+import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_MERGE;
+import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
+import static io.waybill.catalog.EngineStatement.SPARK_MERGE_ON_READ_DELETE;
+import static io.waybill.catalog.EngineStatement.SPARK_MERGE_THAT_ONLY_INSERTS;
+import static io.waybill.catalog.EngineStatement.TRINO_UPDATE;
+import static io.waybill.catalog.ScannedFiles.SAME_THREAD;
+import static io.waybill.catalog.ScannedFiles.describe;
+import static io.waybill.catalog.ScannedFiles.tasks;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.common.collect.Iterables;
+import io.waybill.catalog.EngineStatement.Plan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.inmemory.InMemoryCatalog;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Engines' statements are staged on two equal tables, and delivered late and in random order. The first table is the catalog's,
+ * and says nothing of rebase. Whatever lands there must land on the second by Iceberg's own retry, and leave the same rows.
+ */
+class DefaultRebaseTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 6);
+    private static final int STEPS = 160;
+    private static final List<EngineStatement> BLIND = List.of(SPARK_INSERT, FLINK_APPEND, FLINK_UPSERT);
+    private static final List<EngineStatement> ROW_LEVEL =
+            List.of(SPARK_MERGE_THAT_ONLY_INSERTS, SPARK_COPY_ON_WRITE_MERGE, SPARK_MERGE_ON_READ_DELETE, TRINO_UPDATE);
+
+    private final TestCatalog catalog = new TestCatalog();
+    private final Set<EngineStatement> passAppends = EnumSet.of(COMPACTION, COMPACTION_OF_DELETES);
+    private final Set<EngineStatement> rebased = EnumSet.noneOf(EngineStatement.class);
+    private Table table;
+    private Table reference;
+
+    private record Pending(EngineStatement statement, String branch, long baseId, Request request, Transaction twin) {}
+
+    @ParameterizedTest
+    @CsvSource({"2, serializable", "3, serializable", "2, snapshot", "3, snapshot"})
+    void aStatementIsRebasedOnlyWhereItsOwnRetryLeavesTheSameRows(int format, String isolation) throws IOException {
+        passAppends.addAll(BLIND);
+        passAppends.addAll(isolation.equals("snapshot") ? ROW_LEVEL : List.of());
+        try (InMemoryCatalog plain = new InMemoryCatalog()) {
+            plain.initialize("plain", Map.of("warehouse", catalog.warehouse + "/plain"));
+            plain.createNamespace(TestCatalog.NAMESPACE);
+            for (int seed = 0; seed < SEEDS; seed++) {
+                Map<String, String> properties = Map.of(
+                        "format-version", "" + format,
+                        "write.delete.isolation-level", isolation,
+                        "write.update.isolation-level", isolation,
+                        "write.merge.isolation-level", isolation,
+                        "commit.manifest.min-count-to-merge", seed % 2 == 0 ? "4" : "100");
+                TableIdentifier name = TableIdentifier.of(TestCatalog.NAMESPACE, "seed" + seed);
+                table = catalog.create(name.name(), properties);
+                reference = plain.createTable(name, TestCatalog.SCHEMA, TestCatalog.SPEC, properties);
+                race(format, new Random(seed * 7919L + 1));
+            }
+        }
+        assertThat(rebased).containsExactlyElementsOf(passAppends);
+    }
+
+    private void race(int format, Random random) {
+        List<DataFile> first = List.of(catalog.newFile(0), catalog.newFile(1));
+        for (Table each : List.of(table, reference)) {
+            first.forEach(file -> each.newFastAppend().appendFile(file).commit());
+            each.manageSnapshots().createBranch("side").commit();
+        }
+        List<Pending> pending = new ArrayList<>();
+        for (int step = 0; step < STEPS; step++) {
+            if (pending.size() > random.nextInt(5)) {
+                deliver(pending.remove(random.nextInt(pending.size())));
+                continue;
+            }
+            String branch = random.nextInt(4) == 0 ? "side" : "main";
+            List<FileScanTask> live = new ArrayList<>(tasks(table, branch).values());
+            Collections.shuffle(live, random);
+            EngineStatement statement = EngineStatement.values()[random.nextInt(EngineStatement.values().length)];
+            Plan plan = live.stream()
+                    .map(task -> Plan.of(catalog, format, branch, task.file(), task.deletes()))
+                    .filter(it ->
+                            statement != COMPACTION_OF_DELETES || !it.earlier().isEmpty())
+                    .findFirst()
+                    .orElse(null);
+            pending.add(
+                    plan == null || random.nextInt(4) == 0
+                            ? start(SPARK_INSERT, Plan.of(catalog, format, branch, first.get(step % 2), List.of()))
+                            : start(statement, plan));
+        }
+    }
+
+    private Pending start(EngineStatement statement, Plan plan) {
+        String body = TestOperations.requestFor(table.name(), stage(table, statement, plan));
+        return new Pending(
+                statement,
+                plan.branch(),
+                table.snapshot(plan.branch()).snapshotId(),
+                catalog.request(Operation.COMMIT_TABLE, table.name(), body),
+                stage(reference, statement, plan));
+    }
+
+    private static Transaction stage(Table on, EngineStatement statement, Plan plan) {
+        Transaction transaction = on.newTransaction();
+        var update = statement.on(transaction.table(), plan);
+        update.scanManifestsWith(SAME_THREAD);
+        update.writeManifestsWith(SAME_THREAD, 1);
+        update.commit();
+        return transaction;
+    }
+
+    private void deliver(Pending commit) {
+        long headId = table.snapshot(commit.branch).snapshotId();
+        boolean afterAppends = Iterables.all(
+                SnapshotUtil.ancestorsBetween(table, headId, commit.baseId),
+                rival -> rival.operation().equals(DataOperations.APPEND));
+        boolean mustLand = headId == commit.baseId
+                || BLIND.contains(commit.statement)
+                || (afterAppends && passAppends.contains(commit.statement));
+        String which = commit.statement + " on " + table.name();
+
+        Reply reply = catalog.owner.handle(commit.request);
+        if (reply.status() == 409 && !mustLand) {
+            return;
+        }
+        assertThat(reply.status())
+                .as(() -> which + ": " + TestCatalog.text(reply))
+                .isEqualTo(200);
+        if (headId != commit.baseId) {
+            rebased.add(commit.statement);
+        }
+        assertThatCode(commit.twin::commitTransaction).as(which).doesNotThrowAnyException();
+        table.refresh();
+        assertThat(describe(tasks(table, commit.branch)))
+                .as(which)
+                .isEqualTo(describe(tasks(reference, commit.branch)));
+    }
+}

@@ -1,0 +1,110 @@
+package io.waybill.tables.commit.rebase;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Ints;
+import io.waybill.tables.commit.runs.SinkCheckpoints;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.EnvironmentContext;
+import org.apache.iceberg.SnapshotSummary;
+
+/**
+ * What a snapshot's summary shows of how its engine would retry it after a conflict. A snapshot is given a kind that
+ * passes more only on evidence that the engine's own writer leaves. journal/rebase-by-default.md has the source for each.
+ */
+public enum WriteKind {
+    /** An append whose retry validates nothing. */
+    BLIND_APPEND,
+    /** An append that may be a MERGE or an upsert which matched no row, since Iceberg gives those the same label. */
+    UNPROVEN_APPEND,
+    /** A Flink sink's row delta, whose retry validates nothing. */
+    STREAMED_UPSERT,
+    /** Rewrites data files or manifests, and changes no row. */
+    COMPACTION,
+    /** Rewrites position deletes, and changes no row. */
+    COMPACTION_OF_DELETES,
+    /** A statement that names the rows it changes, and whose retry minds new rows only if the table is serializable. */
+    ROW_LEVEL,
+    /** Any other change. Its retry may validate anything, or evaluate a filter again. */
+    OPAQUE,
+    /** One whose effect depends on its place in history, so that it lands only on its own parent. */
+    PINNED;
+
+    private static final List<String> SPARK_STATEMENTS = List.of("spark.merge-into.", "spark.update.", "spark.delete.");
+
+    /** These writers search the table's history for an earlier copy of their work. */
+    private static final List<String> SEARCHED_HISTORY = List.of(
+            "dependsOnTables",
+            "equality-convert-staging-snapshot",
+            SnapshotSummary.STAGED_WAP_ID_PROP,
+            SnapshotSummary.PUBLISHED_WAP_ID_PROP,
+            SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
+
+    /** @param withStatistics whether the request sets the snapshot's statistics, which Trino does for no MERGE */
+    public static WriteKind of(SnapshotInfo snapshot, boolean withStatistics) {
+        Map<String, String> summary = snapshot.summary();
+        boolean addsDeletes = counts(snapshot, SnapshotSummary.ADDED_DELETE_FILES_PROP);
+        if (snapshot.keyId() != null || hasAny(summary, SEARCHED_HISTORY)) {
+            return PINNED;
+        }
+        if (addsDeletes && SinkCheckpoints.flinkSink(summary) != null) {
+            return STREAMED_UPSERT;
+        }
+        if (counts(snapshot, SnapshotSummary.ADD_EQ_DELETE_FILES_PROP)) {
+            return PINNED;
+        }
+        if (snapshot.is(DataOperations.REPLACE)) {
+            return addsDeletes ? COMPACTION_OF_DELETES : COMPACTION;
+        }
+        if (hasAny(summary, SPARK_STATEMENTS) || (addsDeletes && (isSparks(summary) || isTrinos(summary)))) {
+            return ROW_LEVEL;
+        }
+        if (!snapshot.is(DataOperations.APPEND)) {
+            return OPAQUE;
+        }
+        boolean isBlind = SinkCheckpoints.areIn(summary)
+                || summary.containsKey("spark.sql.streaming.epochId")
+                || (isTrinos(summary) ? withStatistics : isSparks(summary) && labelsMerges(summary));
+        return isBlind ? BLIND_APPEND : UNPROVEN_APPEND;
+    }
+
+    /** Whether a summary shows that its write read the table or its history. */
+    public static boolean readTheTable(Map<String, String> summary) {
+        return hasAny(summary, SPARK_STATEMENTS) || hasAny(summary, SEARCHED_HISTORY);
+    }
+
+    public boolean isAppend() {
+        return this == BLIND_APPEND || this == UNPROVEN_APPEND;
+    }
+
+    /** The engine's name proves nothing, since Iceberg gives it to every commit of any program in the same JVM. */
+    private static boolean isSparks(Map<String, String> summary) {
+        return summary.containsKey("spark.app.id");
+    }
+
+    private static boolean isTrinos(Map<String, String> summary) {
+        return summary.containsKey("trino_query_id");
+    }
+
+    private static boolean labelsMerges(Map<String, String> summary) {
+        String[] parts =
+                summary.getOrDefault(EnvironmentContext.ENGINE_VERSION, "").split("\\D", 3);
+        Integer major = Ints.tryParse(parts[0]);
+        Integer minor = parts.length > 1 ? Ints.tryParse(parts[1]) : null;
+        return "spark".equalsIgnoreCase(summary.get(EnvironmentContext.ENGINE_NAME))
+                && major != null
+                && minor != null
+                && (major > 4 || (major == 4 && minor >= 1));
+    }
+
+    private static boolean counts(SnapshotInfo snapshot, String name) {
+        return requireNonNullElse(snapshot.count(name), 0L) > 0;
+    }
+
+    private static boolean hasAny(Map<String, String> summary, List<String> prefixes) {
+        return summary.keySet().stream().anyMatch(key -> prefixes.stream().anyMatch(key::startsWith));
+    }
+}
