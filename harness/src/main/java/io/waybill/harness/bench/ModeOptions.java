@@ -8,8 +8,13 @@ import picocli.CommandLine.Option;
 
 /** The options that change how a workload is driven. */
 final class ModeOptions {
-    @Option(names = "--strict", description = "Leaves rebase off on the tables.")
+    @Option(names = "--strict", description = "Turns rebase off on the tables.")
     boolean strict;
+
+    @Option(
+            names = "--defaults",
+            description = "Gives no consent to rebase, and has stock workers send their engines' summaries.")
+    boolean defaults;
 
     @Option(
             names = "--closed-loop",
@@ -38,6 +43,6 @@ final class ModeOptions {
     Map<String, String> tableProperties = new HashMap<>();
 
     Mode mode() {
-        return new Mode(strict, closedLoop, oneEach, realStock, rewriteMillis, tableProperties);
+        return new Mode(strict, defaults, closedLoop, oneEach, realStock, rewriteMillis, tableProperties);
     }
 }

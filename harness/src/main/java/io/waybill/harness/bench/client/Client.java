@@ -32,7 +32,7 @@ public interface Client extends AutoCloseable {
         commit(
                 witness,
                 open(witness, Need.RECENT),
-                table -> table.newAppend().appendFile(file).commit());
+                table -> witness.labelled(table.newAppend()).appendFile(file).commit());
     }
 
     /** Has {@code change} make one commit to an opened table. */
@@ -44,9 +44,9 @@ public interface Client extends AutoCloseable {
     void appendAll(List<NewFile> files);
 
     /** Has Iceberg's library build one table's part of a transaction. */
-    default TableCommit stage(TableIdentifier name, Table table, DataFile file) {
+    default TableCommit stage(TableIdentifier name, Table table, NewFile added) {
         BaseTransaction staged = (BaseTransaction) table.newTransaction();
-        AppendFiles append = staged.newAppend().appendFile(file);
+        AppendFiles append = added.witness().labelled(staged.newAppend()).appendFile(added.file());
         tune(append);
         append.commit();
         return TableCommit.create(name, staged.startMetadata(), staged.currentMetadata());

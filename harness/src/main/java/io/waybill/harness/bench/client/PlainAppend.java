@@ -164,6 +164,7 @@ final class PlainAppend {
                 summary.put(name, Long.toString(total.asLong() + growth.getOrDefault(name, 0L)));
             }
         });
+        summary.putAll(witness.summary());
         summary.putAll(EnvironmentContext.get());
         return summary;
     }

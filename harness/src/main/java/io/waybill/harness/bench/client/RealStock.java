@@ -58,7 +58,7 @@ final class RealStock implements Client {
     @Override
     public void appendAll(List<NewFile> files) {
         catalog.commitTransaction(files.stream()
-                .map(it -> stage(layout.name(it.witness().table()), open(it.witness(), Need.RECENT), it.file()))
+                .map(it -> stage(layout.name(it.witness().table()), open(it.witness(), Need.RECENT), it))
                 .toList());
     }
 

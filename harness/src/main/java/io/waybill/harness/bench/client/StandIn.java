@@ -87,7 +87,7 @@ final class StandIn implements Client {
             AppendFiles append = witnessed(witness, witness.firstSeen(), base, true)
                     .newAppend()
                     .appendFile(file);
-            tune(append);
+            tune(witness.labelled(append));
             append.commit();
         }
     }
@@ -116,7 +116,7 @@ final class StandIn implements Client {
             return plain;
         }
         TableCommit part =
-                stage(layout.name(witness.table()), witnessed(witness, witness.firstSeen(), base, true), added.file());
+                stage(layout.name(witness.table()), witnessed(witness, witness.firstSeen(), base, true), added);
         return UpdateTableRequestParser.toJson(
                 UpdateTableRequest.create(part.identifier(), part.requirements(), part.updates()));
     }

@@ -4,12 +4,14 @@ import io.waybill.client.Commit;
 import io.waybill.harness.bench.workload.Layout;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
 import org.jspecify.annotations.Nullable;
 
 /** What a worker knows of one operation on one table. It outlives rebuilds and restarts. */
@@ -17,6 +19,7 @@ public final class Witness {
     private final Freshness freshness;
     private final long operation;
     private final int table;
+    private final Map<String, String> summary;
     private final List<Long> loaded = new ArrayList<>();
     private @Nullable UUID savedKey;
     private long snapshotId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
@@ -26,6 +29,12 @@ public final class Witness {
     private boolean acknowledged;
 
     public Witness(Freshness freshness, long operation, int table) {
+        this(freshness, operation, table, Map.of());
+    }
+
+    /** @param summary what the worker's engine adds to that of the snapshot */
+    public Witness(Freshness freshness, long operation, int table, Map<String, String> summary) {
+        this.summary = summary;
         this.freshness = freshness;
         this.operation = operation;
         this.table = table;
@@ -88,6 +97,16 @@ public final class Witness {
     /** The sequences that it has loaded, and so may have built on. */
     List<Long> loaded() {
         return loaded.stream().distinct().toList();
+    }
+
+    Map<String, String> summary() {
+        return summary;
+    }
+
+    /** Gives an update the summary of the worker's engine. */
+    public <U extends SnapshotUpdate<?>> U labelled(U update) {
+        summary.forEach(update::set);
+        return update;
     }
 
     public int table() {

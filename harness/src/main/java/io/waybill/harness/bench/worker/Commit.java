@@ -30,7 +30,7 @@ final class Commit implements Errand {
     private final Map<Integer, List<Long>> strictBases = new HashMap<>();
     private @Nullable Table planned;
 
-    Commit(Stage stage, Client client, Arrival arrival, RandomGenerator random) {
+    Commit(Stage stage, Client client, Arrival arrival, Map<String, String> summary, RandomGenerator random) {
         this.stage = stage;
         this.client = client;
         this.arrival = arrival;
@@ -38,7 +38,7 @@ final class Commit implements Errand {
         for (int table : arrival.tables()) {
             Change change = new Change(
                     stage.layout(), arrival.id(), arrival.operation(), table, random.nextInt(Layout.PARTITIONS));
-            parts.add(new Part(new Witness(stage.freshness(), arrival.id(), table), change));
+            parts.add(new Part(new Witness(stage.freshness(), arrival.id(), table, summary), change));
         }
     }
 
@@ -97,7 +97,9 @@ final class Commit implements Errand {
             client.commit(
                     part.witness(),
                     planned != null ? planned : open(part),
-                    table -> part.change().commitTo(table, client::tune));
+                    table -> part.change()
+                            .commitTo(
+                                    table, update -> client.tune(part.witness().labelled(update))));
         }
     }
 

@@ -158,7 +158,13 @@ public final class Shard implements Runnable {
         Errand errand = switch (arrival.operation()) {
             case LOAD -> new Load(stage, client, arrival.tables().getFirst());
             case OLD_RETRY -> OldRetry.draw(stage, run, crew.sessionOf(arrival.group()), arrival, random);
-            default -> new Commit(stage, client, arrival, random);
+            default ->
+                new Commit(
+                        stage,
+                        client,
+                        arrival,
+                        EngineSummaries.of(run, workload.groups().get(arrival.group()), arrival),
+                        random);
         };
         Result result = attempt(arrival, errand, attempts);
         OptionalLong acknowledged = attempts.acknowledgedNanos();

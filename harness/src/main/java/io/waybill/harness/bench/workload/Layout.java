@@ -21,6 +21,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.types.Type;
@@ -77,10 +78,13 @@ public final class Layout {
 
     /** Whether the tables' properties let the catalog put a stock client's commit on a newer snapshot than its base. */
     public boolean mayRebase(Operation operation) {
-        return isOn("waybill.rebase.over-appends")
-                || (isOn("waybill.rebase.enabled")
-                        && operation != Operation.OVERWRITE
-                        && operation != Operation.DELETE);
+        return Boolean.parseBoolean(properties.getOrDefault("waybill.rebase.enabled", "true"))
+                && (isOn("waybill.rebase.over-appends")
+                        || switch (operation) {
+                            case OVERWRITE -> false;
+                            case DELETE -> "snapshot".equals(properties.get(TableProperties.DELETE_ISOLATION_LEVEL));
+                            default -> true;
+                        });
     }
 
     /** Whether they let the catalog expire or hide snapshots by itself. */

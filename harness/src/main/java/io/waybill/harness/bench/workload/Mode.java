@@ -5,6 +5,7 @@ import java.util.Map;
 /**
  * How a workload is driven, beyond what its file says.
  *
+ * @param defaults whether the tables say nothing of rebase, and stock workers send their engines' summaries
  * @param closedLoop if above 0, how many operations are kept under way in place of the open loop
  * @param oneEach whether a worker skips what falls due while it has an operation under way
  * @param realStock whether every stock worker is Iceberg's own client, where otherwise a sample is
@@ -13,17 +14,18 @@ import java.util.Map;
  */
 public record Mode(
         boolean strict,
+        boolean defaults,
         int closedLoop,
         boolean oneEach,
         boolean realStock,
         long rewriteMillis,
         Map<String, String> tableProperties) {
     public static Mode plain(boolean strict) {
-        return new Mode(strict, 0, false, false, 0, Map.of());
+        return new Mode(strict, false, 0, false, false, 0, Map.of());
     }
 
     /** The same clients on the same kind of table, at a pace that the rehearsal sets itself. */
     public Mode forRehearsal() {
-        return new Mode(strict, 0, false, realStock, 0, tableProperties);
+        return new Mode(strict, defaults, 0, false, realStock, 0, tableProperties);
     }
 }

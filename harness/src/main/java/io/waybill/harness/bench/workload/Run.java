@@ -124,9 +124,11 @@ public record Run(
     }
 
     public Layout layout() {
-        Map<String, String> properties = new HashMap<>(Map.of(
-                TableProperties.FORMAT_VERSION, "2", "waybill.rebase.enabled", Boolean.toString(!mode.strict())));
-        properties.put("waybill.rebase.no-merges", "true");
+        Map<String, String> properties = new HashMap<>(Map.of(TableProperties.FORMAT_VERSION, "2"));
+        if (mode.strict() || !mode.defaults()) {
+            properties.put("waybill.rebase.enabled", Boolean.toString(!mode.strict()));
+            properties.put("waybill.rebase.no-merges", "true");
+        }
         // Else the tables would inherit the catalog's retention, of which the check knows nothing.
         properties.put("waybill.expire.enabled", "false");
         properties.putAll(mode.tableProperties());

@@ -123,7 +123,12 @@ class StandInTest {
 
     private void commit(Client client, Operation operation, Integer... tables) {
         long id = nextId++;
-        new Commit(stage, client, new Arrival(id, 0, 0, operation, List.of(tables), 0, id), new SplittableRandom(id))
+        new Commit(
+                        stage,
+                        client,
+                        new Arrival(id, 0, 0, operation, List.of(tables), 0, id),
+                        Map.of(),
+                        new SplittableRandom(id))
                 .run();
     }
 
