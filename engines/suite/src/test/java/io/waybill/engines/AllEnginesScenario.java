@@ -6,11 +6,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
-import io.waybill.cli.NodeClient;
 import io.waybill.engines.Site.Backend;
 import io.waybill.harness.demo.LossyProxy;
 import io.waybill.harness.operations.HaProxy;
-import io.waybill.protocol.Ownership;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,10 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
@@ -43,7 +39,7 @@ abstract class AllEnginesScenario {
 
     private final Map<String, Integer> acknowledged = new ConcurrentHashMap<>();
     private final List<CompletableFuture<?>> writers = new ArrayList<>();
-    private final List<AutoCloseable> started = new CopyOnWriteArrayList<>();
+    private final Processes processes = new Processes();
     private volatile boolean enough;
 
     @TempDir
@@ -54,28 +50,27 @@ abstract class AllEnginesScenario {
 
     @AfterEach
     void killEverything() throws Exception {
-        for (AutoCloseable process : started) {
-            process.close();
-        }
+        processes.close();
     }
 
     void assertEveryRowLandsOnce(Backend backend, Client streams, Client batches, boolean rebase) throws IOException {
         Site direct = Site.start(backend);
-        LocalCluster cluster = direct.cluster();
-        LossyProxy balancer = new LossyProxy(cluster.uris());
-        started.addAll(List.of(cluster, balancer));
+        LocalCluster cluster = processes.add(direct.cluster());
+        LossyProxy balancer = processes.add(new LossyProxy(cluster.uris()));
         Site site = direct.withStockClientsAt(balancer.uri());
         // Trino's Iceberg 1.11 sends keys but never resends, so it gets the HAProxy that the manual prescribes.
         HaProxy resender = new HaProxy(cluster.ports().spare(0), Collections.nCopies(3, balancer.uri()), cluster.dir());
-        started.add(resender);
-        CompletableFuture<Engine> startingTrino = start(() -> Engine.trino(direct.withStockClientsAt(resender.uri())));
-        CompletableFuture<Engine> startingSpark = start(() -> Engine.spark(site, batches));
+        processes.add(resender);
+        CompletableFuture<Engine> startingTrino =
+                processes.start(() -> Engine.trino(direct.withStockClientsAt(resender.uri())));
+        CompletableFuture<Engine> startingSpark = processes.start(() -> Engine.spark(site, batches));
         // A second of each is made ready, so that the restart comes while the cluster is still recovering.
-        List<CompletableFuture<Engine>> flinks =
-                List.of(start(() -> Engine.flink(site, streams)), start(() -> Engine.flink(site, streams)));
-        List<CompletableFuture<Engine>> streamers =
-                List.of(start(() -> Engine.spark(site, streams)), start(() -> Engine.spark(site, streams)));
-        Engine python = start(() -> Engine.python(site, Client.WAYBILL)).join();
+        List<CompletableFuture<Engine>> flinks = List.of(
+                processes.start(() -> Engine.flink(site, streams)), processes.start(() -> Engine.flink(site, streams)));
+        List<CompletableFuture<Engine>> streamers = List.of(
+                processes.start(() -> Engine.spark(site, streams)), processes.start(() -> Engine.spark(site, streams)));
+        Engine python =
+                processes.start(() -> Engine.python(site, Client.WAYBILL)).join();
         Engine spark = startingSpark.join();
         Engine trino = startingTrino.join();
         spark.run("CREATE NAMESPACE freight WITH PROPERTIES ('waybill.rebase.enabled' = '%s')".formatted(rebase));
@@ -95,7 +90,7 @@ abstract class AllEnginesScenario {
         awaitMoreRows(python, "flink");
 
         assertThat(interrupted).isNotDone();
-        LocalService leader = killLeaderAndOwner(cluster);
+        LocalService leader = site.killLeaderAndOwnerOf(TableIdentifier.of("freight", "scans"));
         flinks.get(0).join().close();
         streamers.get(0).join().close();
         Engine flink = flinks.get(1).join();
@@ -121,18 +116,6 @@ abstract class AllEnginesScenario {
         assertThat(flink.run(COUNTS)).as("Flink").containsExactlyInAnyOrderElementsOf(expected);
         assertThat(trino.run(COUNTS)).as("Trino").containsExactlyInAnyOrderElementsOf(expected);
         assertThat(countInPython(python)).as("Python").containsExactlyInAnyOrderElementsOf(expected);
-    }
-
-    /** Makes one node both, and freezes it first so that it dies with commits in flight. */
-    private static LocalService killLeaderAndOwner(LocalCluster cluster) {
-        List<String> ids = cluster.nodes().stream().map(LocalService::id).toList();
-        String owner = Ownership.ownerOf(TableIdentifier.of("freight", "scans"), ids);
-        new NodeClient(cluster.uris(), Duration.ofMinutes(1)).post("/v1/admin/leader", Map.of("id", owner));
-        LocalService leader = cluster.leader();
-        leader.pause();
-        Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_INSERTS);
-        leader.kill();
-        return leader;
     }
 
     private void keepWriting(String name, Engine engine, IntFunction<String> insert) {
@@ -165,19 +148,5 @@ abstract class AllEnginesScenario {
                 for counts in rows.group_by("engine").aggregate([("id", "count"), ("id", "count_distinct")]).to_pylist():
                     print(counts["engine"], counts["id_count"], counts["id_count_distinct"], sep="|")
                 """);
-    }
-
-    private CompletableFuture<Engine> start(Callable<Engine> launch) {
-        CompletableFuture<Engine> engine = new CompletableFuture<>();
-        Thread.startVirtualThread(() -> {
-            try {
-                Engine launched = launch.call();
-                started.add(launched);
-                engine.complete(launched);
-            } catch (Exception e) {
-                engine.completeExceptionally(e);
-            }
-        });
-        return engine;
     }
 }

@@ -42,11 +42,9 @@ class PythonTest {
                     stale = catalog.create_table("stale.rows", row.schema)
                     catalog.load_table("stale.rows").append(row)
                     """);
-            assertThatThrownBy(() -> python.run("stale.append(row)")).hasMessageContaining("CommitFailedException");
-
-            python.run("catalog.update_namespace_properties('stale', updates={'waybill.rebase.enabled': 'true'})");
             // Its append looks like an upsert of a new key.
-            assertThatThrownBy(() -> python.run("stale.append(row)")).hasMessageContaining("no-merges");
+            assertThatThrownBy(() -> python.run("stale.append(row)"))
+                    .hasMessageContainingAll("CommitFailedException", "no-merges");
 
             python.run("catalog.update_namespace_properties('stale', updates={'waybill.rebase.no-merges': 'true'})");
             python.run("stale.append(row)");

@@ -2,16 +2,23 @@ package io.waybill.engines;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
+import io.waybill.cli.LocalService;
+import io.waybill.cli.NodeClient;
+import io.waybill.protocol.Ownership;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Three nodes and their storage. The processes end with the tests' JVM at the latest. */
 record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
@@ -46,6 +53,18 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
 
     Site withStockClientsAt(URI address) {
         return new Site(cluster, storage, address);
+    }
+
+    /** Makes one node both, and freezes it first so that it dies with commits in flight. */
+    LocalService killLeaderAndOwnerOf(TableIdentifier table) {
+        List<String> ids = cluster.nodes().stream().map(LocalService::id).toList();
+        String owner = Ownership.ownerOf(table, ids);
+        new NodeClient(cluster.uris(), Duration.ofMinutes(1)).post("/v1/admin/leader", Map.of("id", owner));
+        LocalService leader = cluster.leader();
+        leader.pause();
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(300));
+        leader.kill();
+        return leader;
     }
 
     /** The manual's snippet for an engine and client, pointed at this site. */
