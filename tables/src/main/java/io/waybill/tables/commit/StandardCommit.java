@@ -177,6 +177,9 @@ public final class StandardCommit implements Change {
                 validation.prepare(likelyBase);
             }
         }
+        if (validation == null && head != null) {
+            sent.values().forEach(it -> it.prefetchForRebase(likelyBase.lineage(), parentInRequest(it), head));
+        }
     }
 
     private void prepareFiles(Draft likelyBase, @Nullable Long head) {

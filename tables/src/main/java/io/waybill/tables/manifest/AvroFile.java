@@ -217,11 +217,6 @@ public final class AvroFile {
         pass(0, (_, _, in, _) -> in.inputStream().transferTo(OutputStream.nullOutputStream()));
     }
 
-    /** Reserves the memory for all of its records, before another reader makes them. */
-    void reserveRecords() {
-        pass(HEAP_BYTES_PER_BYTE, (_, _, in, _) -> in.inputStream().transferTo(OutputStream.nullOutputStream()));
-    }
-
     String location() {
         return location;
     }

@@ -9,7 +9,6 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +19,6 @@ import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestReader;
@@ -72,6 +70,23 @@ public final class Manifests {
         if (file.size() <= MAX_REMEMBERED_BYTES) {
             recent.put(listed, file.recordsOnly());
         }
+    }
+
+    /** Brings the small ones among some of the table's manifests into memory, so that opening them waits for no storage. */
+    public void prefetch(List<Manifest> listed) {
+        warehouse
+                .parallel()
+                .forEach(
+                        listed.stream()
+                                .filter(it -> it.length() <= MAX_REMEMBERED_BYTES && atHand(it) == null)
+                                .toList(),
+                        it -> {
+                            AvroFile file = download(it);
+                            // A damaged file must not outlast its repair.
+                            if (file.stored().length() == it.length()) {
+                                remember(it, file);
+                            }
+                        });
     }
 
     public void forget(Manifest dropped) {
@@ -151,21 +166,6 @@ public final class Manifests {
             forEach(bytes, io -> ManifestFiles.read(whole, io, Map.of(spec.specId(), spec)), consumer);
             Reservation.giveBack(reserved);
         });
-    }
-
-    /** The live files of a delete manifest. */
-    public List<DeleteFile> deleteFiles(Definition table, Manifest manifest) {
-        byte[] bytes = warehouse.read(manifest.path());
-        AvroFile file = AvroFile.open(manifest.path(), bytes);
-        requireWhole(manifest, file);
-        file.reserveRecords();
-        List<DeleteFile> files = new ArrayList<>();
-        forEach(
-                bytes,
-                io -> ManifestFiles.readDeleteManifest(
-                        manifest, io, table.metadata().specsById()),
-                files::add);
-        return files;
     }
 
     /** Starts a manifest under a new name. */

@@ -328,6 +328,22 @@ public final class SentSnapshot {
         RebaseRules.requireRenumberable(inspect(table, parentInRequest));
     }
 
+    /** Reads what a rebase onto this head would otherwise read under the table's lock, if it brings no checks. */
+    public void prefetchForRebase(Lineage table, @Nullable SentSnapshot parentInRequest, long headId) {
+        if (isGone()) {
+            return;
+        }
+        Delta read = inspect(table, parentInRequest);
+        if (!read.removed().isEmpty()) {
+            List<Manifest> head = Listed.manifestsOf(manifests.parents().get(table, headId));
+            manifests.prefetch(Stream.concat(
+                            ManifestRebaser.toOpen(read, head, false).stream(),
+                            RebaseRules.newerDeletes(read, head).stream())
+                    .distinct()
+                    .toList());
+        }
+    }
+
     /** See {@link ManifestRebaser#toOpen}. */
     public List<Manifest> toRewrite(Lineage table, List<Manifest> head, boolean all) {
         return ManifestRebaser.toOpen(inspect(table, null), head, all);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
+import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -13,7 +14,9 @@ import io.waybill.tables.state.Lineage;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -169,23 +172,41 @@ public final class RebaseRules {
         // Equality deletes still reach new files that keep an old sequence number.
         boolean keepsSequence = delta.added().stream()
                 .allMatch(file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE) <= baseSequence);
-        List<Manifest> newer = Delta.without(onto, delta.parentList()).stream()
-                .filter(manifest -> !manifest.isData())
-                .toList();
-        for (List<DeleteFile> files : orConflict(() ->
-                manifests.warehouse().parallel().map(newer, manifest -> manifests.deleteFiles(table, manifest)))) {
-            for (DeleteFile file : files) {
-                boolean isNew = requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE) > baseSequence;
-                String target = ContentFileUtil.referencedDataFileLocation(file);
-                boolean isEquality = file.content() == FileContent.EQUALITY_DELETES;
-                if (isNew && target != null && replaced.contains(target)) {
-                    throw Refusal.conflict("Cannot rebase: rows of " + target + " have been deleted meanwhile");
-                }
-                if (isNew && (isEquality ? !keepsSequence : target == null)) {
-                    throw Refusal.lostRace(
-                            "Cannot rebase: " + file.location() + " may delete rows of the compacted files");
-                }
+        for (Optional<Refusal> found :
+                orConflict(() -> manifests.warehouse().parallel().map(newerDeletes(delta, onto), manifest -> {
+                    AtomicReference<@Nullable Refusal> first = new AtomicReference<>();
+                    DecodedFile.forEach(
+                            table,
+                            manifest,
+                            manifests.open(manifest),
+                            entry -> entry.isLive()
+                                    && !entry.isData()
+                                    && requireNonNullElse(entry.fileSequenceNumber(), Long.MAX_VALUE) > baseSequence,
+                            (_, file) -> first.compareAndSet(
+                                    null, conflictWith((DeleteFile) file, replaced, keepsSequence)));
+                    return Optional.ofNullable(first.get());
+                }))) {
+            if (found.isPresent()) {
+                throw found.get();
             }
         }
+    }
+
+    /** The manifests of a head that {@link #requireNoNewDeletes} opens. */
+    public static List<Manifest> newerDeletes(Delta delta, List<Manifest> onto) {
+        return Delta.without(onto, delta.parentList()).stream()
+                .filter(manifest -> !manifest.isData())
+                .toList();
+    }
+
+    private static @Nullable Refusal conflictWith(DeleteFile file, Set<String> replaced, boolean keepsSequence) {
+        String target = ContentFileUtil.referencedDataFileLocation(file);
+        if (target != null && replaced.contains(target)) {
+            return Refusal.conflict("Cannot rebase: rows of " + target + " have been deleted meanwhile");
+        }
+        boolean mayApply = file.content() == FileContent.EQUALITY_DELETES ? !keepsSequence : target == null;
+        return mayApply
+                ? Refusal.lostRace("Cannot rebase: " + file.location() + " may delete rows of the compacted files")
+                : null;
     }
 }
