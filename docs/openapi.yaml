@@ -284,7 +284,7 @@ components:
       in: header
       description: |
         Whether the commit may land on a newer snapshot than its base. The default is true for the append endpoint. For a
-        standard commit the properties `waybill.rebase.enabled` and `waybill.rebase.no-merges` decide.
+        standard commit its summary and the table's `waybill.rebase.*` properties decide.
       schema: { type: boolean }
     Intent:
       name: Waybill-Intent

@@ -12,6 +12,7 @@ acknowledged commit.
 Rebasing whatever is labelled `append` would be the fastest default, and wrong. Iceberg gives that label to validated
 insert-only row deltas, and Flink and Kafka Connect rely on the 409 to run their duplicate checks again. So an asserted
 base is strict until the client or the table's owner consents, and a stream is never moved past its own newer commit.
+[rebase-by-default.md](rebase-by-default.md) later dropped the need for consent where a summary shows what the retry would do.
 
 ## How
 
