@@ -28,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class HistoryList {
     static final HistoryList EMPTY = new HistoryList(null, List.of(), 0, List.of(), 0);
     private static final long BYTES_PER_ORDINAL = 32;
+    private static final long BYTES_PER_ENTRY = 64;
 
     private final @Nullable UnreadHistory unread;
     private final List<Chunk> chunks;
     private final long chunkWeight;
     private final List<Entry> tail;
+    private final long tailBytes;
     private final int size;
 
     /** The first reply that needs it makes it, and versions that leave this list alone share it. */
@@ -44,6 +46,7 @@ public final class HistoryList {
         this.chunks = chunks;
         this.chunkWeight = chunkWeight;
         this.tail = tail;
+        this.tailBytes = Entry.length(tail);
         this.size = size;
     }
 
@@ -85,15 +88,16 @@ public final class HistoryList {
 
     /** Its share of a metadata file. */
     long bytes(boolean compressed) {
-        long bytes = Entry.length(tail);
+        long bytes = tailBytes;
         for (Chunk chunk : allChunks()) {
             bytes += compressed ? chunk.segment().size() : chunk.segment().length();
         }
         return bytes;
     }
 
+    /** The tail counts a quarter more, for its compressed copy. */
     long weight() {
-        return (unread == null ? 0 : unread.weight()) + chunkWeight + Entry.weigh(tail) * 5 / 4;
+        return (unread == null ? 0 : unread.weight()) + chunkWeight + BYTES_PER_ENTRY * tail.size() + tailBytes * 5 / 4;
     }
 
     /** The newest entry stays in the tail, since it is the one most asked for. */

@@ -112,9 +112,10 @@ public final class MetadataJson {
     private static List<Segment> render(
             TableState table, List<Segment> definition, Function<ListKind, HistoryList> lists) {
         List<Segment> out = new ArrayList<>(32);
-        long forRefs = table.refs().keySet().stream()
-                .mapToLong(name -> COPIES_OF_TEXT * (name.length() + BYTES_PER_REF))
-                .sum();
+        long forRefs = 0;
+        for (String name : table.refs().keySet()) {
+            forRefs += COPIES_OF_TEXT * (name.length() + BYTES_PER_REF);
+        }
         Reservation.take(forRefs);
         out.add(Segment.plain(
                 changingFields(table).append(definition.isEmpty() ? "" : ",").toString()));
@@ -143,8 +144,15 @@ public final class MetadataJson {
         String none = formatVersion >= 3 ? "null" : "-1";
         out.append(",\"current-snapshot-id\":").append(main == null ? none : String.valueOf(main.snapshotId()));
         out.append(",\"refs\":{");
-        table.refs().forEach((name, ref) -> out.append(quote(name) + ":" + SnapshotRefParser.toJson(ref) + ","));
+        table.refs().forEach((name, ref) -> out.append(quote(name) + ":" + toJson(ref) + ","));
         out.setLength(out.length() - (table.refs().isEmpty() ? 0 : 1));
         return out.append('}');
+    }
+
+    /** Setting up Jackson's generator takes longer than the rest of a warm reply, so the usual ref does without. */
+    private static String toJson(SnapshotRef ref) {
+        return ref.minSnapshotsToKeep() == null && ref.maxSnapshotAgeMs() == null && ref.maxRefAgeMs() == null
+                ? "{\"snapshot-id\":" + ref.snapshotId() + ",\"type\":\"" + (ref.isBranch() ? "branch" : "tag") + "\"}"
+                : SnapshotRefParser.toJson(ref);
     }
 }
