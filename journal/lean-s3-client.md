@@ -29,3 +29,20 @@ an event loop and then a carrier thread. No Java method has 2% of the samples. T
 - Iceberg's least wait between retries is 2 s, forty times the p99 that a commit aims for. Ours is 20 ms.
 - Vert.x's request timeout runs until the reply's headers, and only incoming data resets it. So the body has a timeout of
   its own, and both grow with the size.
+
+## Netty in place of Vert.x
+
+A profile of the peak's mix put about 4% of the nodes' CPU, compilers aside, in Vert.x's pool, queues and timers around requests to storage. Its
+pool also had no simple way to send a second try to another address. So `Pool` and `Connection` now drive Netty's HTTP codec themselves.
+
+| Client's CPU for a PUT, a GET, a HEAD and a DELETE together, µs | First 160,000 requests | The next 160,000 |
+| --- | --- | --- |
+| Vert.x | 446; 506; 421 | 146; 169; 122 |
+| Netty alone | 432; 399; 368 | 149; 118; 135 |
+
+That is `StorageLoad`, the two in turn on a busy machine. **We had expected a quarter, and got about a tenth, which is within the noise.** The profile
+came from nodes that were still compiling, which we think overstates layers that the compiler later folds away. The change stays for what else it gives:
+connections spread over a host's addresses, a retry or a hedge avoids the last one, and a chunked reply is bounded like any other.
+
+A server that sends two replies to one request must not have the second taken for the next request's. A connection therefore goes back to its pool
+only after the read that ended its reply, and closes if that read held more.
