@@ -30,7 +30,8 @@ import io.waybill.server.metrics.Gauges;
 import io.waybill.server.metrics.Metrics;
 import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
-import io.waybill.server.routing.CpuAdmission;
+import io.waybill.server.routing.Admission;
+import io.waybill.server.routing.Cores;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
@@ -111,10 +112,7 @@ public final class Node implements AutoCloseable {
         router = new Router(
                 liveness,
                 catalog::routeOf,
-                new CpuAdmission(
-                        access.atOwner(metrics.atOwner(catalog::handle)),
-                        catalog::isReplay,
-                        CpuAdmission::threadsWaitForCores),
+                new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores()),
                 raft.messenger(),
                 limits.buffers(),
                 new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));

@@ -16,7 +16,8 @@ import io.waybill.server.api.IcebergApi;
 import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
-import io.waybill.server.routing.CpuAdmission;
+import io.waybill.server.routing.Admission;
+import io.waybill.server.routing.Cores;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
@@ -86,10 +87,15 @@ final class FakeNode implements Messenger, AutoCloseable {
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),
-                new CpuAdmission(
+                new Admission(
                         this::serve,
                         request -> "decided".equals(request.caller().key()),
-                        () -> busy),
+                        new Cores() {
+                            @Override
+                            protected long runnable() {
+                                return busy ? Long.MAX_VALUE : 0;
+                            }
+                        }),
                 this,
                 limits.buffers(),
                 new ReplyCache(() -> true));

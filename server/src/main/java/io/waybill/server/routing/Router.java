@@ -32,8 +32,7 @@ public final class Router {
 
     private final Liveness liveness;
     private final Function<Request, @Nullable TableIdentifier> routeOf;
-    private final CpuAdmission catalog;
-    private final Throttle throttle;
+    private final Admission catalog;
     private final BufferLimiter buffers;
     private final Outbox outbox = new Outbox();
     private final ReplyCache replies;
@@ -43,7 +42,7 @@ public final class Router {
     public Router(
             Liveness liveness,
             Function<Request, @Nullable TableIdentifier> routeOf,
-            CpuAdmission catalog,
+            Admission catalog,
             Messenger messenger,
             BufferLimiter buffers,
             ReplyCache replies) {
@@ -52,22 +51,17 @@ public final class Router {
         this.liveness = liveness;
         this.routeOf = routeOf;
         this.catalog = catalog;
-        this.throttle = new Throttle(catalog::isBusy, catalog::isReplay, System::nanoTime);
         messenger.answer(Kind.REQUEST, this::serveForwarded);
         messenger.answer(Kind.LARGE_REQUEST, this::serveForwarded);
     }
 
     public CompletableFuture<Reply> route(Request request) {
-        return throttle.pass(request, () -> drive(request));
-    }
-
-    private CompletableFuture<Reply> drive(Request request) {
         return liveness.received.add(route(request, routeOf.apply(request), liveness.live()));
     }
 
     /** For the catalog's own messages and relays. It tells failures by their type, so they are thrown as they are. */
     public Reply ask(Request request) {
-        return Parallel.await(drive(request));
+        return Parallel.await(route(request));
     }
 
     /**

@@ -1,0 +1,230 @@
+package io.waybill.server.routing;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.owner.Stages;
+import io.waybill.protocol.Problem;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * The one rule by which an owner takes on work: a request starts once it would get a core promptly, and until then waits
+ * in a line, where it costs nothing. So work that has begun keeps its pace however much is offered, and work that waits
+ * for storage or a turn holds nobody up. No rate or limit is learnt, so none outlasts a shortage. See journal/admission.md.
+ */
+public final class Admission {
+    // The lowest rank goes first. Other changes have rank 0, and a read has the number of its client's recent reads.
+    private static final double REPLAY = -2;
+    private static final double FINISHES = -1;
+    /** A writer with a few threads makes at most this many reads between two commits. */
+    private static final double FEW_READS = 8;
+    /** One start in this many goes to the oldest request, so that no rank starves. */
+    private static final int TURNS = 4;
+    /** Enough that no core idles between two looks at the line, and few enough that each waits about a millisecond. */
+    private static final long MAX_RUNNABLE_PER_CORE = 8;
+    /** Beyond this many a busy reader waits only briefly, since each holds a connection and those must not run out. */
+    private static final int LONG_LINE = 4096;
+    /** More than a core can serve, and few enough that refusing them again costs it little. */
+    private static final int RETURNS_PER_CORE_SECOND = 1500;
+
+    private static final long SECOND = 1_000_000_000;
+    private static final long SWEEP_PAUSE = SECOND / 40;
+    private static final long LONGEST_AWAY = 8 * SECOND;
+    private static final Reply REFUSAL =
+            Reply.error(Problem.OVERLOADED, "The node has more work than it can do; nothing was changed");
+
+    private final Function<Request, Reply> catalog;
+    private final Predicate<Request> isReplay;
+    private final Cores cores;
+    private final LoadingCache<String, Habits> clients =
+            Caffeine.newBuilder().maximumSize(20_000).executor(Runnable::run).build(_ -> new Habits());
+    /** The numbers of requests that were not served, so that a retry keeps its age and is not left to luck again. */
+    private final Map<Integer, Long> turnedAway = Caffeine.newBuilder()
+            .maximumSize(50_000)
+            .executor(Runnable::run)
+            .<Integer, Long>build()
+            .asMap();
+
+    // The line has no lock, or an event loop could wait for it behind a virtual thread that has no core. Whoever
+    // removes
+    // a request from the first set answers for it, and the others are indexes, which may hold it a little longer.
+    private final Set<CompletableFuture<Reply>> waiting = ConcurrentHashMap.newKeySet();
+    private final NavigableSet<Waiter> byRank =
+            new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparingLong(Waiter::number));
+    private final NavigableSet<Waiter> byAge = new ConcurrentSkipListSet<>(comparingLong(Waiter::number));
+
+    private final AtomicLong arrivals = new AtomicLong();
+    private final AtomicLong turns = new AtomicLong();
+    /** The requests that were started and have not had a core yet. */
+    private final AtomicInteger starting = new AtomicInteger();
+
+    private final AtomicBoolean isTended = new AtomicBoolean();
+    private long sweptAt;
+    private long lastReturn;
+
+    private volatile long delayNanos;
+
+    private record Waiter(
+            Request request,
+            Habits habits,
+            double rank,
+            long number,
+            long since,
+            Stages stages,
+            CompletableFuture<Reply> reply) {}
+
+    /** @param isReplay whether a request is decided already, which may read the disk; those are never refused */
+    public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
+        this.catalog = catalog;
+        this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
+        this.cores = cores;
+        this.sweptAt = cores.nanoTime();
+        this.lastReturn = sweptAt;
+    }
+
+    /** The longest that a change, or a load which may lead to one, has now been waiting. A flood of loads does not count. */
+    public Duration delay() {
+        return Duration.ofNanos(waiting.isEmpty() ? 0 : delayNanos);
+    }
+
+    /** It does not block, so an event loop may call it. */
+    CompletableFuture<Reply> enter(Request request) {
+        long now = cores.nanoTime();
+        Habits habits = clients.get(Habits.clientOf(request.caller()));
+        double reads = habits.count(request.operation().mutates(), now);
+        double rank = finishesAnOperation(request) ? FINISHES : reads;
+        long number = Objects.requireNonNullElseGet(turnedAway.remove(identityOf(request)), arrivals::incrementAndGet);
+        Waiter waiter =
+                new Waiter(request, habits, rank, number, now, new Stages(System::nanoTime), new CompletableFuture<>());
+        if (request.operation() == Operation.BORROW || (waiting.isEmpty() && hasRoom())) {
+            start(waiter);
+        } else {
+            waiting.add(waiter.reply);
+            byAge.add(waiter);
+            byRank.add(waiter);
+            startNext();
+        }
+        var _ = request.abandoned().thenRun(() -> {
+            habits.hungUp(now, cores.nanoTime());
+            if (take(waiter)) {
+                turnAway(waiter, 1);
+            }
+        });
+        return waiter.reply;
+    }
+
+    /** A standard commit's writer has loaded tables and written files, and each moment makes a conflict likelier. */
+    private static boolean finishesAnOperation(Request request) {
+        return request.relayed()
+                || request.operation() == Operation.COMMIT_TABLE
+                || request.operation() == Operation.COMMIT_TRANSACTION;
+    }
+
+    private static int identityOf(Request request) {
+        return Objects.hash(
+                Habits.clientOf(request.caller()),
+                request.name(),
+                request.caller().key());
+    }
+
+    private boolean hasRoom() {
+        return starting.get() < cores.count() && cores.runnable() < MAX_RUNNABLE_PER_CORE * cores.count();
+    }
+
+    private boolean take(Waiter waiter) {
+        byRank.remove(waiter);
+        byAge.remove(waiter);
+        return waiting.remove(waiter.reply);
+    }
+
+    private void startNext() {
+        for (Waiter next;
+                !waiting.isEmpty()
+                        && hasRoom()
+                        && (next = (turns.incrementAndGet() % TURNS == 0 ? byAge : byRank).pollFirst()) != null; ) {
+            if (take(next)) {
+                start(next);
+            }
+        }
+        if (!waiting.isEmpty() && !isTended.getAndSet(true)) {
+            cores.soon(this::tend);
+        }
+    }
+
+    private void start(Waiter waiter) {
+        starting.incrementAndGet();
+        var _ = waiter.reply.completeAsync(
+                () -> {
+                    starting.decrementAndGet();
+                    startNext();
+                    return waiter.stages.during(() -> catalog.apply(waiter.request));
+                },
+                cores::start);
+    }
+
+    /** Runs every millisecond while any request waits. */
+    private void tend() {
+        try {
+            if (cores.nanoTime() - sweptAt >= SWEEP_PAUSE) {
+                sweep(cores.nanoTime());
+            }
+        } finally {
+            isTended.set(false);
+            startNext();
+        }
+    }
+
+    /** Refuses those who have waited long enough, and finds the replays among the newcomers. */
+    private void sweep(long now) {
+        long longest = 0;
+        for (Waiter it : byAge) {
+            boolean readsMuch = it.rank > FEW_READS;
+            longest = Math.max(longest, readsMuch ? 0 : now - it.since);
+            long patience = readsMuch && waiting.size() > LONG_LINE ? Habits.SHORTEST_WAIT : it.habits.patience(now);
+            if (now - it.since >= patience) {
+                refuse(it, now);
+            } else if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
+                byRank.add(new Waiter(it.request, it.habits, REPLAY, it.number, it.since, it.stages, it.reply));
+            }
+        }
+        delayNanos = longest;
+        sweptAt = now;
+    }
+
+    /** Iceberg's client waits exactly as long as it is told, so the returns of a crowd are spread over seconds. */
+    private void refuse(Waiter waiter, long now) {
+        boolean isDecided = isReplay.test(waiter.request);
+        if (!take(waiter)) {
+            return;
+        } else if (isDecided) {
+            start(waiter);
+            return;
+        }
+        long away =
+                Math.clamp(lastReturn - now + SECOND / RETURNS_PER_CORE_SECOND / cores.count(), SECOND, LONGEST_AWAY);
+        lastReturn = now + away;
+        turnAway(waiter, away / SECOND);
+    }
+
+    private void turnAway(Waiter waiter, long seconds) {
+        turnedAway.put(identityOf(waiter.request), waiter.number);
+        waiter.reply.complete(REFUSAL.with("Retry-After", seconds));
+    }
+}
