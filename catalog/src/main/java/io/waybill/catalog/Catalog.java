@@ -123,7 +123,7 @@ public final class Catalog {
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.views = new Views(ledger, warehouse, platform.random());
-        this.janitor = new Janitor(ledger, pipeline, warehouse, checks);
+        this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform);
     }
 
     /** The table whose owner should serve a request, or null if any node will do. */

@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Threads, timers and chance. The catalog gets them nowhere else, so a simulation can replay a run from its seed. */
@@ -21,8 +22,16 @@ public interface Platform extends Executor {
 
     RandomGenerator random();
 
+    /** Background work calls this before each small piece. It waits while commits wait for a core, but not for long. */
+    default void giveWay() {}
+
     /** Virtual threads and the machine's clock. */
     static Platform system() {
-        return new SystemPlatform();
+        return system(() -> Duration.ZERO);
+    }
+
+    /** @param commitDelay how long commits are now waiting to be started */
+    static Platform system(Supplier<Duration> commitDelay) {
+        return new SystemPlatform(commitDelay);
     }
 }

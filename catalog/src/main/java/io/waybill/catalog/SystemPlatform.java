@@ -4,11 +4,29 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 final class SystemPlatform implements Platform {
+    private static final Duration NOTABLE_DELAY = Duration.ofMillis(50);
+    /** Upkeep that stopped for a whole overload would let histories grow, and make each commit dearer. */
+    private static final int MOST_PAUSES = 20;
+
+    private final Supplier<Duration> commitDelay;
+
     // ThreadLocalRandom is seeded from the time, and two nodes must never draw the same stamps.
     private final long salt = new java.security.SecureRandom().nextLong();
+
+    SystemPlatform(Supplier<Duration> commitDelay) {
+        this.commitDelay = commitDelay;
+    }
+
+    @Override
+    public void giveWay() {
+        for (int pauses = 0; pauses < MOST_PAUSES && commitDelay.get().compareTo(NOTABLE_DELAY) > 0; pauses++) {
+            after(NOTABLE_DELAY).join();
+        }
+    }
 
     @Override
     public void execute(Runnable task) {

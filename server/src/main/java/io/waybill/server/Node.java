@@ -74,6 +74,7 @@ public final class Node implements AutoCloseable {
     private final AccessControl access;
     private final Vertx vertx;
     private final Liveness liveness;
+    private final Admission admission;
     private final Router router;
     private final Catalog catalog;
     private final Metrics metrics = new Metrics();
@@ -108,11 +109,12 @@ public final class Node implements AutoCloseable {
         liveness.watchStorage(storageProbe::silence);
         ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
 
-        catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(), this::askOwner);
+        catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
+        admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
         router = new Router(
                 liveness,
                 catalog::routeOf,
-                new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores()),
+                admission,
                 raft.messenger(),
                 limits.buffers(),
                 new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
@@ -263,6 +265,10 @@ public final class Node implements AutoCloseable {
         if (audit != null) {
             audit.close();
         }
+    }
+
+    private Duration commitDelay() {
+        return admission.delay();
     }
 
     private Reply askOwner(Request request) {

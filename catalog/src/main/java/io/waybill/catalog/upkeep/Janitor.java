@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
@@ -62,8 +63,10 @@ public final class Janitor {
     private final Deleter deleter;
     private final Expirer expirer;
     private final TableChecks checks;
+    private final Platform platform;
 
-    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse, TableChecks checks) {
+    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse, TableChecks checks, Platform platform) {
+        this.platform = platform;
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
@@ -99,6 +102,7 @@ public final class Janitor {
         warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), SEARCHES_AT_ONCE), tables), rest -> {
             for (Changed table; (table = rest.poll()) != null; ) {
                 if (owns.test(table.name())) {
+                    platform.giveWay();
                     checks.checkInBackground(table);
                 }
             }
@@ -176,8 +180,10 @@ public final class Janitor {
     }
 
     private <T> void run(List<T> items, Consumer<T> job) {
-        Lists.partition(items, TABLES_AT_ONCE)
-                .forEach(some -> warehouse.parallel().forEach(some, item -> attempt(() -> job.accept(item))));
+        for (List<T> some : Lists.partition(items, TABLES_AT_ONCE)) {
+            platform.giveWay();
+            warehouse.parallel().forEach(some, item -> attempt(() -> job.accept(item)));
+        }
     }
 
     private static void attempt(Runnable job) {
