@@ -7,11 +7,17 @@ import java.util.random.RandomGenerator;
 /**
  * How badly the service behaves on purpose: a log-normal delay on every request, a share of requests that fail
  * with no effect, and a share that take effect and then lose their connection.
+ *
+ * @param maxRate the reads a second, and the writes, above which it says SlowDown, or 0 for no limit
+ * @param maxVersions the versions that a name may have, and the delete markers that a listing may pass, or 0 for a bucket
+ *     without versioning
  */
-public record Conditions(double medianMs, double p99Ms, double failureRate, double lostReplyRate) {
+public record Conditions(
+        double medianMs, double p99Ms, double failureRate, double lostReplyRate, int maxRate, int maxVersions) {
     public static final Conditions HEALTHY = new Conditions(0, 0, 0, 0);
 
-    private static final List<String> NAMES = List.of("median-ms", "p99-ms", "failure-rate", "lost-reply-rate");
+    private static final List<String> NAMES =
+            List.of("median-ms", "p99-ms", "failure-rate", "lost-reply-rate", "max-rate", "max-versions");
     private static final double STANDARD_DEVIATIONS_AT_P99 = 2.326;
 
     public Conditions {
@@ -21,6 +27,13 @@ public record Conditions(double medianMs, double p99Ms, double failureRate, doub
         if (!(failureRate >= 0 && failureRate <= 1 && lostReplyRate >= 0 && lostReplyRate <= 1)) {
             throw new IllegalArgumentException("failure-rate and lost-reply-rate must be from 0 to 1");
         }
+        if (maxRate < 0 || maxVersions < 0) {
+            throw new IllegalArgumentException("max-rate and max-versions must not be negative");
+        }
+    }
+
+    public Conditions(double medianMs, double p99Ms, double failureRate, double lostReplyRate) {
+        this(medianMs, p99Ms, failureRate, lostReplyRate, 0, 0);
     }
 
     static Conditions parse(MultiMap query) {
@@ -32,7 +45,9 @@ public record Conditions(double medianMs, double p99Ms, double failureRate, doub
                 medianMs,
                 number(query, "p99-ms", medianMs),
                 number(query, "failure-rate", 0),
-                number(query, "lost-reply-rate", 0));
+                number(query, "lost-reply-rate", 0),
+                limit(query, "max-rate"),
+                limit(query, "max-versions"));
     }
 
     long drawDelayMs(RandomGenerator random) {
@@ -40,6 +55,10 @@ public record Conditions(double medianMs, double p99Ms, double failureRate, doub
             return 0;
         }
         return Math.round(medianMs * Math.pow(p99Ms / medianMs, random.nextGaussian() / STANDARD_DEVIATIONS_AT_P99));
+    }
+
+    private static int limit(MultiMap query, String name) {
+        return query.contains(name) ? Integer.parseInt(query.get(name)) : 0;
     }
 
     private static double number(MultiMap query, String name, double absent) {

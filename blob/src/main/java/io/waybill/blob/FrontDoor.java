@@ -29,7 +29,7 @@ final class FrontDoor implements Handler<HttpServerRequest> {
             new Semaphore(Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 4));
 
     private final RequestCounts requests = new RequestCounts();
-    private volatile Conditions conditions = Conditions.HEALTHY;
+    private volatile Quotas quotas = new Quotas(Conditions.HEALTHY);
 
     FrontDoor(Vertx vertx, Backend api, ConnectionLimit connections) {
         this.connections = connections;
@@ -38,7 +38,7 @@ final class FrontDoor implements Handler<HttpServerRequest> {
     }
 
     void setConditions(Conditions conditions) {
-        this.conditions = conditions;
+        quotas = new Quotas(conditions);
     }
 
     long requests(String method) {
@@ -66,7 +66,7 @@ final class FrontDoor implements Handler<HttpServerRequest> {
         }
         Intake body = new Intake(bodyBudget);
         http.handler(body::add).exceptionHandler(_ -> body.release()).endHandler(_ -> {
-            long delayMs = conditions.drawDelayMs(ThreadLocalRandom.current());
+            long delayMs = quotas.conditions().drawDelayMs(ThreadLocalRandom.current());
             if (delayMs == 0) {
                 answer(http, body);
             } else {
@@ -79,7 +79,7 @@ final class FrontDoor implements Handler<HttpServerRequest> {
         CompletionStage<Reply> served = serve(http, body).exceptionally(FrontDoor::explain);
         Future.fromCompletionStage(served, vertx.getOrCreateContext()).onSuccess(reply -> {
             body.release();
-            if (happens(conditions.lostReplyRate())) {
+            if (happens(quotas.conditions().lostReplyRate())) {
                 http.connection().close();
             } else {
                 send(http, reply);
@@ -89,10 +89,12 @@ final class FrontDoor implements Handler<HttpServerRequest> {
 
     private CompletionStage<Reply> serve(HttpServerRequest http, Intake body) {
         try {
-            if (happens(conditions.failureRate())) {
+            if (happens(quotas.conditions().failureRate())) {
                 throw S3Error.slowDown("This failure was asked for at /_control");
             }
-            return api.serve(S3Request.of(http, body.take()));
+            S3Request request = S3Request.of(http, body.take());
+            quotas.charge(request);
+            return api.serve(request);
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
@@ -101,17 +103,19 @@ final class FrontDoor implements Handler<HttpServerRequest> {
     private Reply control(HttpServerRequest http) {
         try {
             if (http.method().equals(HttpMethod.PUT)) {
-                conditions = Conditions.parse(http.params());
+                setConditions(Conditions.parse(http.params()));
             }
         } catch (IllegalArgumentException e) {
             return explain(e);
         }
-        Conditions now = conditions;
+        Conditions now = quotas.conditions();
         JsonObject status = new JsonObject()
                 .put("median-ms", now.medianMs())
                 .put("p99-ms", now.p99Ms())
                 .put("failure-rate", now.failureRate())
                 .put("lost-reply-rate", now.lostReplyRate())
+                .put("max-rate", now.maxRate())
+                .put("max-versions", now.maxVersions())
                 .put("requests", requests.all())
                 .put("callers", requests.byCaller())
                 .put("refused-connections", connections.refused());

@@ -51,6 +51,37 @@ class BlobServiceTest {
     }
 
     @Test
+    void saysSlowDownAboveItsRateAndCountsReadsApart() throws Exception {
+        http.send("PUT", "/_control?max-rate=1", "");
+        HttpResponse<String> last;
+        int writes = 0;
+        do {
+            last = http.send("PUT", "/b/rate" + ++writes, "x");
+        } while (last.statusCode() == 200 && writes < 100);
+
+        assertThat(last.body()).contains("SlowDown");
+        assertThat(http.get("/b/rate" + writes).statusCode()).isEqualTo(404);
+    }
+
+    @Test
+    void withVersioningADeletionCountsTowardsANamesVersions() throws Exception {
+        http.send("PUT", "/_control?max-versions=2", "");
+        assertThat(http.send("PUT", "/b/versioned", "x").statusCode()).isEqualTo(200);
+        assertThat(http.send("DELETE", "/b/versioned", "").statusCode()).isEqualTo(204);
+        assertThat(http.send("PUT", "/b/versioned", "x").body()).contains("MaxVersionsExceeded");
+    }
+
+    @Test
+    void withVersioningAListingFailsOverTooManyDeleteMarkers() throws Exception {
+        http.send("PUT", "/_control?max-versions=1", "");
+        http.send("DELETE", "/b/gone/1", "");
+        assertThat(http.get("/b?list-type=2&prefix=gone/").statusCode()).isEqualTo(200);
+        http.send("DELETE", "/b/gone/2", "");
+        assertThat(http.get("/b?list-type=2&prefix=gone/").statusCode()).isEqualTo(503);
+        assertThat(http.get("/b?list-type=2&prefix=other/").statusCode()).isEqualTo(200);
+    }
+
+    @Test
     void takesTheLargestMetadataFileInOneRequest() throws Exception {
         int length = 256 << 20;
         assertThat(http.send("PUT", "/b/largest", "x".repeat(length)).statusCode())
