@@ -92,6 +92,35 @@ class HedgingTest {
     }
 
     @Test
+    void aHedgeThatHangsDoesNotHoldUpTheRetryOfAFailedFirstTry() throws Exception {
+        Future<byte[]> read = threads.submit(() -> read(io, BUCKET + "file"));
+        HttpExchange first = next("GET file");
+        var _ = next("GET file");
+        answer(first, 500, BYTES);
+        answer(next("GET file"), 200, BYTES);
+
+        assertThat(read.get(1, MINUTES)).isEqualTo(BYTES);
+    }
+
+    @Test
+    void aRetryIsNeverHedged() throws Exception {
+        var _ = threads.submit(() -> read(io, BUCKET + "file"));
+        for (HttpExchange attempt : List.of(next("GET file"), next("GET file"))) {
+            answer(attempt, 500, BYTES);
+        }
+        assertSentOnce("GET file");
+    }
+
+    @Test
+    void aWriteThatKmsThrottlesIsRetried() throws Exception {
+        Future<?> write = threads.submit(writing("mark", BYTES));
+        answer(next("PUT mark"), 400, "<Code>KMS.ThrottlingException</Code>".getBytes(UTF_8));
+        answer(next("PUT mark"), 200, new byte[0]);
+
+        assertThat(write).succeedsWithin(1, MINUTES);
+    }
+
+    @Test
     void aDeletionWaitsForTheLoserOfAWrite() throws Exception {
         Future<?> write = threads.submit(writing("once", BYTES));
         HttpExchange loser = next("PUT once");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
@@ -61,6 +62,35 @@ class LeanS3FileIOTest extends BlobServiceContract {
                                     50, i -> read(patient, write(patient, root + i, new byte[i])).length == i)))
                     .containsOnly(true);
         }
+    }
+
+    @Test
+    void storageThatSaysSlowDownLosesNoWrite() {
+        service.setConditions(new Conditions(1, 5, 0, 0, 500, 0));
+        try (FileIO patient = openWith(
+                Map.of("s3.retry.num-retries", "1000", "s3.retry.max-wait-ms", "20", "s3.timeout-ms", "600000"))) {
+            assertThat(IntStream.range(0, 600)
+                            .boxed()
+                            .gather(Gatherers.mapConcurrent(
+                                    200, i -> read(patient, write(patient, root + i, new byte[i])).length == i)))
+                    .containsOnly(true);
+        }
+    }
+
+    /** Each has a first try and a last, and the budget has 512 more. */
+    @ParameterizedTest
+    @CsvSource({"table/, 1112", "_waybill/marks/, 1800"})
+    void inAnOutageOnlyTheClustersOwnFilesGetEveryRetry(String folder, long tries) {
+        service.setConditions(new Conditions(0, 0, 1, 0));
+        long before = service.requests("GET");
+        try (FileIO hasty = openWith(Map.of("s3.retry.max-wait-ms", "2", "s3.timeout-ms", "600000"))) {
+            assertThat(IntStream.range(0, 300)
+                            .boxed()
+                            .gather(Gatherers.mapConcurrent(
+                                    50, i -> catchThrowable(() -> read(hasty, root + folder + i)))))
+                    .hasOnlyElementsOfType(UncheckedIOException.class);
+        }
+        assertThat(service.requests("GET") - before).isEqualTo(tries);
     }
 
     @Test

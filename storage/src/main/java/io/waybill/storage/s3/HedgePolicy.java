@@ -5,11 +5,10 @@ import java.time.Duration;
 
 /**
  * Decides, for one kind of request, when a second try is due and whether it may be sent. One is due when a request has
- * taken longer than nine in ten do. That helps only if delays are a matter of luck: when storage, the network or this
+ * taken longer than all but a given share do. That helps only if delays are a matter of luck: when storage, the network or this
  * node is slow for all, second tries rarely win, and their budget shrinks to a trickle. See journal/hedging.md.
  */
 final class HedgePolicy {
-    private static final double LATE_SHARE = 0.1;
     /** How far one request moves the delay, as a share of it. */
     private static final double STEP = 0.03;
     /** Sooner than this, a second try saves too little to pay for its bytes. */
@@ -18,28 +17,32 @@ final class HedgePolicy {
     private static final Duration FIRST_DELAY = Duration.ofMillis(100);
     private static final Duration PAUSE_AFTER_SLOW_DOWN = Duration.ofSeconds(5);
 
-    // The budget is in requests. Each first try earns a share of one, and the share depends on how second tries fare.
-    private static final double MOST_EARNED = 0.12;
-    private static final double LEAST_EARNED = 0.01;
+    // The budget is in requests. Each first try earns the late share of one, times a factor for how second tries fare.
+    private static final double MOST_EARNED = 1.2;
+    private static final double LEAST_EARNED = 0.1;
     private static final double MOST_SAVED = 32;
     private static final double GOOD_WIN_RATE = 0.2;
     private static final int RACES_REMEMBERED = 64;
     private static final int BYTES_PER_REQUEST = 32 << 10;
 
     private final Ticker clock;
+    private final double lateShare;
     private double delayNanos = (double) FIRST_DELAY.toNanos();
     private double budget = MOST_SAVED;
     private double winRate = 2 * GOOD_WIN_RATE;
     private long pausedUntil;
 
-    HedgePolicy(Ticker clock) {
+    HedgePolicy(Ticker clock, double lateShare) {
+        this.lateShare = lateShare;
         this.clock = clock;
         this.pausedUntil = clock.read();
     }
 
     /** Counts a first try that uploads so many bytes, and returns how long to wait for it before a second. */
     synchronized Duration begin(long bytes) {
-        budget = Math.min(MOST_SAVED, budget + costOf(bytes) * (winRate >= GOOD_WIN_RATE ? MOST_EARNED : LEAST_EARNED));
+        budget = Math.min(
+                MOST_SAVED,
+                budget + costOf(bytes) * lateShare * (winRate >= GOOD_WIN_RATE ? MOST_EARNED : LEAST_EARNED));
         return Duration.ofNanos((long) delayNanos);
     }
 
@@ -57,7 +60,7 @@ final class HedgePolicy {
      * is judged by the delay as it is now, or the many that are under way would all push it too far.
      */
     synchronized void noteAnswer(long tookNanos) {
-        double step = STEP * ((tookNanos > delayNanos ? 1 : 0) - LATE_SHARE);
+        double step = STEP * ((tookNanos > delayNanos ? 1 : 0) - lateShare);
         delayNanos = Math.max((double) MIN_DELAY.toNanos(), delayNanos * (1 + step));
     }
 

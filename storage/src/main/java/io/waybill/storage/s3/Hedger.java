@@ -23,8 +23,9 @@ import java.util.function.Supplier;
  */
 final class Hedger {
     private final Ticker clock;
+    private final RetryBudget budget;
 
-    // Apart, because a write takes longer than a read.
+    // Apart, because a write takes longer than a read, and S3 charges twelve times as much for it.
     private final HedgePolicy reads;
     private final HedgePolicy writes;
 
@@ -34,13 +35,14 @@ final class Hedger {
     /** @param isAnswer tells storage's answer, which may be that there is no such file, from an error */
     record Call(Supplier<CompletableFuture<Response>> send, Predicate<Response> isAnswer) {}
 
-    Hedger(Ticker clock) {
+    Hedger(Ticker clock, RetryBudget budget) {
+        this.budget = budget;
         this.clock = clock;
-        this.reads = new HedgePolicy(clock);
-        this.writes = new HedgePolicy(clock);
+        this.reads = new HedgePolicy(clock, 0.1);
+        this.writes = new HedgePolicy(clock, 0.04);
     }
 
-    /** Returns the first try that got an answer, or else the first try, once all have failed. */
+    /** Returns the first try that got an answer, or else the first try, once that has failed. */
     CompletableFuture<Response> read(Call call) throws InterruptedException {
         return race(reads, 0, call, _ -> {});
     }
@@ -74,15 +76,13 @@ final class Hedger {
         long delayNanos = policy.begin(bytes).toNanos();
         CompletableFuture<Response> first = call.send.get();
         CompletableFuture<Response> winner = first;
-        if (!endsWithin(first, delayNanos) && policy.trySpend(bytes)) {
+        if (!endsWithin(first, delayNanos) && policy.trySpend(bytes) && budget.tryHedge()) {
             CompletableFuture<Response> second = call.send.get();
             CompletableFuture<Void> both =
                     CompletableFuture.allOf(first, second).exceptionally(_ -> null);
             onHedge.accept(both);
             var _ = endsWithin(CompletableFuture.anyOf(first, second), Long.MAX_VALUE);
-            if (!isAnswered(first, call) && !isAnswered(second, call)) {
-                var _ = endsWithin(both, Long.MAX_VALUE);
-            }
+            // A first try that has failed is retried at once, since the second may hang until its timeout.
             boolean secondWon = !isAnswered(first, call) && isAnswered(second, call);
             policy.noteRace(secondWon);
             winner = secondWon ? second : first;

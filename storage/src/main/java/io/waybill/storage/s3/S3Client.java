@@ -30,9 +30,12 @@ import org.jspecify.annotations.Nullable;
 final class S3Client implements AutoCloseable {
     static final int PAST_THE_END = 416;
 
-    private static final Pattern ERROR = Pattern.compile("<Code>(\\w+)</Code>\\s*(?:<Message>([^<]*))?");
+    private static final Pattern ERROR = Pattern.compile("<Code>([\\w.]+)</Code>\\s*(?:<Message>([^<]*))?");
 
     private static final Set<String> PASSING_ERRORS = Set.of("RequestTimeout", "OperationAborted");
+    /** The log and elections wait for the few files here, so those never wait behind tables' files. */
+    private static final String OWN_FOLDER = "_waybill";
+
     private static final Duration MAX_SKEW = Duration.ofMinutes(4);
 
     /** A larger transfer is slow for its size and not by luck, and its loser would hold memory that nobody counts. */
@@ -41,13 +44,19 @@ final class S3Client implements AutoCloseable {
     private final S3Settings settings;
     private final Signer signer;
     private final Connections connections;
-    private final Hedger hedger = new Hedger(Ticker.systemTicker());
+    private final RetryBudget budget = new RetryBudget();
+    private final Hedger hedger = new Hedger(Ticker.systemTicker(), budget);
+
+    // S3 limits the two apart.
+    private final CongestionWindow reads = new CongestionWindow();
+    private final CongestionWindow writes = new CongestionWindow();
+
     private volatile Duration clockError = Duration.ZERO;
 
     /** Null while nothing is hedged. */
     private volatile @Nullable Predicate<String> isWrittenOnce;
 
-    /** How the tries of a request are sent. */
+    /** How the first try of a request is sent. */
     private interface Sender {
         Sender ONCE = call -> call.send().get();
 
@@ -121,25 +130,60 @@ final class S3Client implements AutoCloseable {
         return hedger::read;
     }
 
+    private Response send(S3Request request, Sender sender) throws IOException {
+        try {
+            if (isUrgent(request)) {
+                return persist(request, sender);
+            } else if (!windowOf(request).enter(settings.timeoutMs())) {
+                throw new IOException(
+                        "%s says SlowDown, and too many requests wait for it".formatted(request.endpoint()));
+            }
+            try {
+                return persist(request, sender);
+            } finally {
+                windowOf(request).leave();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+    }
+
+    private static boolean isUrgent(S3Request request) {
+        return request.path().contains("/" + OWN_FOLDER + "/")
+                || request.query().contains(OWN_FOLDER + "%2F");
+    }
+
+    private CongestionWindow windowOf(S3Request request) {
+        return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD) ? reads : writes;
+    }
+
     /**
      * A deletion that may yet reach storage is not sent again: its caller must know, or it could take a later file. One
      * of which every try was refused fails with an {@link AccessDeniedException}.
      */
-    private Response send(S3Request request, Sender sender) throws IOException {
+    private Response persist(S3Request request, Sender first) throws IOException, InterruptedException {
         boolean isDeletion = request.method().equals(HttpMethod.DELETE);
         boolean isDeniedDeletion = isDeletion;
-        for (int attempt = 0; ; attempt++) {
+        for (int attempt = 0; ; ) {
             Instant signedAt = Instant.now().plus(clockError);
             Response response;
             try {
-                response = exchange(request, signer.sign(request, signedAt), sender);
+                response = exchange(request, signer.sign(request, signedAt), attempt == 0 ? first : Sender.ONCE);
             } catch (IOException e) {
-                backOff(
-                        isDeletion ? settings.retries() : attempt,
-                        new IOException("%s did not answer: %s".formatted(request.endpoint(), e.getMessage()), e));
+                IOException silence =
+                        new IOException("%s did not answer: %s".formatted(request.endpoint(), e.getMessage()), e);
+                if (isDeletion) {
+                    throw silence;
+                }
+                attempt = backOff(request, attempt, silence);
                 continue;
             }
+            if (attempt == 0) {
+                windowOf(request).noteFirstReply(saysSlowDown(response));
+            }
             if (isAnswer(request, response)) {
+                budget.noteAnswer();
                 return response;
             }
             Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
@@ -150,17 +194,18 @@ final class S3Client implements AutoCloseable {
             IOException failure = isDeniedDeletion ? new AccessDeniedException(message) : new IOException(message);
             boolean passing = response.status() < 300
                     || response.status() >= 500
-                    || response.status() == 429
+                    || saysSlowDown(response)
                     || PASSING_ERRORS.contains(code);
             if ((isDeletion && !StorageReplies.isTurnedAway(response.status()))
                     || (!passing && !correctClock(response, signedAt))) {
                 throw failure;
             }
-            backOff(attempt, failure);
+            attempt = backOff(request, attempt, failure);
         }
     }
 
-    private Response exchange(S3Request request, Map<String, String> headers, Sender sender) throws IOException {
+    private Response exchange(S3Request request, Map<String, String> headers, Sender sender)
+            throws IOException, InterruptedException {
         Hedger.Call call = new Hedger.Call(
                 () -> connections.send(request, headers).thenApply(this::noteSlowDown),
                 response -> isAnswer(request, response));
@@ -168,18 +213,26 @@ final class S3Client implements AutoCloseable {
             return sender.send(call).get();
         } catch (ExecutionException e) {
             throw new IOException(e.getMessage(), e);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException();
         }
     }
 
-    /** It goes by the status, since the reply to a HEAD has no body in which to say SlowDown. */
     private Response noteSlowDown(Response response) {
-        if (response.status() == 503 || response.status() == 429) {
+        if (saysSlowDown(response)) {
             hedger.noteSlowDown();
         }
         return response;
+    }
+
+    /** The reply to a HEAD has no body in which to say so, and KMS says it with a 400. */
+    private static boolean saysSlowDown(Response response) {
+        return response.status() == 503
+                || response.status() == 429
+                || (response.status() == 400 && codeOf(response).endsWith("ThrottlingException"));
+    }
+
+    private static String codeOf(Response response) {
+        Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
+        return error.find() ? error.group(1) : "";
     }
 
     private static boolean isAnswer(S3Request request, Response response) {
@@ -203,8 +256,7 @@ final class S3Client implements AutoCloseable {
     }
 
     private static boolean findsNothing(HttpMethod method, Response response) {
-        Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
-        String code = error.find() ? error.group(1) : "";
+        String code = codeOf(response);
         return response.status() == 404
                 ? method.equals(HttpMethod.HEAD) || (code.equals("NoSuchKey") && !method.equals(HttpMethod.PUT))
                 : response.status() == PAST_THE_END && code.equals("InvalidRange");
@@ -223,16 +275,18 @@ final class S3Client implements AutoCloseable {
         return true;
     }
 
-    private void backOff(int attempt, IOException failure) throws IOException {
-        if (attempt >= settings.retries()) {
-            throw failure;
-        }
-        long ceilingMs = Math.min(settings.maxWaitMs(), (long) settings.minWaitMs() << Math.min(attempt + 1, 30));
-        try {
+    /**
+     * Waits for the next try and returns its number. One that the budget does not allow is left out, but never the last,
+     * so a request outlasts as long an outage with the budget as without.
+     */
+    private int backOff(S3Request request, int attempt, IOException failure) throws IOException, InterruptedException {
+        for (int next = attempt + 1; next <= settings.retries(); next++) {
+            long ceilingMs = Math.min(settings.maxWaitMs(), (long) settings.minWaitMs() << Math.min(next, 30));
             Thread.sleep(ThreadLocalRandom.current().nextLong(ceilingMs / 2, ceilingMs + 1));
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-            throw new InterruptedIOException(failure.getMessage());
+            if (next == settings.retries() || isUrgent(request) || budget.tryRetry()) {
+                return next;
+            }
         }
+        throw failure;
     }
 }

@@ -13,12 +13,14 @@ class HedgePolicyTest {
 
     private final Random random = new Random(1);
     private long now = -5;
-    private final HedgePolicy policy = new HedgePolicy(new Ticker() {
-        @Override
-        public long read() {
-            return now;
-        }
-    });
+    private final HedgePolicy policy = new HedgePolicy(
+            new Ticker() {
+                @Override
+                public long read() {
+                    return now;
+                }
+            },
+            0.1);
 
     @Test
     void aboutATenthOfRequestsAreHedgedWhenDelaysAreLuck() {
