@@ -34,10 +34,10 @@ Cancelling the loser was rejected, because closing a connection does not recall 
 ## What differs from 40147dd
 
 - That client was asynchronous, with timers and callbacks. This one blocks a virtual thread, so the race is a timed wait on the caller's thread, and the arithmetic is apart in `HedgePolicy`.
-- Its `Throttle` is not ported. Any 503 or 429, also a loser's, stops hedges for 5 s.
+- Its `Throttle` gave way to [a window](throttled-storage.md). Any 503 or 429, also a loser's, stops hedges for 5 s.
 - Only a node turns hedging on. The load generator's stand-ins use the same S3 client, and hedging there would flatter them against real engines.
 
-A hedge takes another connection, but nothing steers it to another address of the endpoint. Retries have no shared budget. Neither has been tried against Amazon S3, where
+[A later change](throttled-storage.md) sent hedges to another address, gave them a budget with retries, and hedges fewer writes. None of it has been tried against Amazon S3, where
 delays may be less independent than the blob service's. If they are, hedges lose, and the budget falls to 1%.
 
 ## Measured

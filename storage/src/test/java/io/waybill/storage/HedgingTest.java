@@ -121,6 +121,15 @@ class HedgingTest {
     }
 
     @Test
+    void aBucketThatAsksForADigestGetsOne() throws Exception {
+        var _ = threads.submit(writing("mark", "123456789".getBytes(UTF_8)));
+        String refusal = "<Code>InvalidRequest</Code><Message>Content-MD5 is required</Message>";
+        answer(next("PUT mark"), 400, refusal.getBytes(UTF_8));
+
+        assertThat(next("PUT mark").getRequestHeaders().getFirst("Content-MD5")).isEqualTo("JfnnlDI7RTiF9RgfG2JNCw==");
+    }
+
+    @Test
     void aDeletionWaitsForTheLoserOfAWrite() throws Exception {
         Future<?> write = threads.submit(writing("once", BYTES));
         HttpExchange loser = next("PUT once");

@@ -1,8 +1,8 @@
 package io.waybill.storage.s3;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import com.google.common.base.Ascii;
 import com.google.common.base.Ticker;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpMethod;
@@ -13,29 +13,25 @@ import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Base64;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Signs, sends, hedges and retries. Every request that it makes is safe to repeat. */
 final class S3Client implements AutoCloseable {
     static final int PAST_THE_END = 416;
 
-    private static final Pattern ERROR = Pattern.compile("<Code>([\\w.]+)</Code>\\s*(?:<Message>([^<]*))?");
-
-    private static final Set<String> PASSING_ERRORS = Set.of("RequestTimeout", "OperationAborted");
     /** The log and elections wait for the few files here, so those never wait behind tables' files. */
     private static final String OWN_FOLDER = "_waybill";
 
+    private static final String DIGEST = "content-md5";
     private static final Duration MAX_SKEW = Duration.ofMinutes(4);
 
     /** A larger transfer is slow for its size and not by luck, and its loser would hold memory that nobody counts. */
@@ -52,6 +48,9 @@ final class S3Client implements AutoCloseable {
     private final CongestionWindow writes = new CongestionWindow();
 
     private volatile Duration clockError = Duration.ZERO;
+
+    /** A bucket with Object Lock refuses uploads without a digest. For any other, computing one would be waste. */
+    private volatile boolean wantsDigests;
 
     /** Null while nothing is hedged. */
     private volatile @Nullable Predicate<String> isWrittenOnce;
@@ -80,9 +79,23 @@ final class S3Client implements AutoCloseable {
 
     /** Returns a success, or a 404 that says the key is absent, or any 404 to a HEAD. Anything else is an exception. */
     Response call(HttpMethod method, S3Location file, List<byte[]> body) throws IOException {
-        Map<String, String> headers = method.equals(HttpMethod.PUT) ? settings.writeHeaders() : Map.of();
+        boolean isUpload = method.equals(HttpMethod.PUT);
+        Map<String, String> headers = new HashMap<>(isUpload ? settings.writeHeaders() : Map.of());
+        if (isUpload && wantsDigests) {
+            headers.put(DIGEST, md5Of(body));
+        }
         S3Request request = S3Request.of(method, shardOf(file), settings.pathStyle(), file, Map.of(), headers, body);
-        return send(request, senderOf(method, file, request.length()));
+        try {
+            return send(request, senderOf(method, file, request.length()));
+        } catch (IOException e) {
+            if (!isUpload
+                    || headers.containsKey(DIGEST)
+                    || !Ascii.toLowerCase(e.toString()).contains(DIGEST)) {
+                throw e;
+            }
+            wantsDigests = true;
+            return call(method, file, body);
+        }
     }
 
     /** The same for a range of a file, with a 416 if it starts past the end, as any range of an empty file does. */
@@ -108,6 +121,13 @@ final class S3Client implements AutoCloseable {
     @Override
     public void close() {
         connections.close();
+    }
+
+    @SuppressWarnings("deprecation") // The protocol names MD5.
+    private static String md5Of(List<byte[]> body) {
+        Hasher md5 = Hashing.md5().newHasher();
+        body.forEach(md5::putBytes);
+        return Base64.getEncoder().encodeToString(md5.hash().asBytes());
     }
 
     private URI shardOf(S3Location file) {
@@ -180,24 +200,18 @@ final class S3Client implements AutoCloseable {
                 continue;
             }
             if (attempt == 0) {
-                windowOf(request).noteFirstReply(saysSlowDown(response));
+                windowOf(request).noteFirstReply(Answers.saysSlowDown(response));
             }
-            if (isAnswer(request, response)) {
+            if (Answers.isAnswer(request, response)) {
                 budget.noteAnswer();
                 return response;
             }
-            Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
-            String code = error.find() ? error.group(1) : "";
-            String detail = code.isEmpty() || error.group(2) == null ? code : code + ": " + error.group(2);
-            String message = "%s answered %d %s".formatted(request.endpoint(), response.status(), detail);
+            String message =
+                    "%s answered %d %s".formatted(request.endpoint(), response.status(), Answers.detailOf(response));
             isDeniedDeletion &= StorageReplies.isDenial(response.status());
             IOException failure = isDeniedDeletion ? new AccessDeniedException(message) : new IOException(message);
-            boolean passing = response.status() < 300
-                    || response.status() >= 500
-                    || saysSlowDown(response)
-                    || PASSING_ERRORS.contains(code);
             if ((isDeletion && !StorageReplies.isTurnedAway(response.status()))
-                    || (!passing && !correctClock(response, signedAt))) {
+                    || (!Answers.mayPass(response) && !correctClock(response, signedAt))) {
                 throw failure;
             }
             attempt = backOff(request, attempt, failure);
@@ -208,7 +222,7 @@ final class S3Client implements AutoCloseable {
             throws IOException, InterruptedException {
         Hedger.Call call = new Hedger.Call(
                 () -> connections.send(request, headers).thenApply(this::noteSlowDown),
-                response -> isAnswer(request, response));
+                response -> Answers.isAnswer(request, response));
         try {
             return sender.send(call).get();
         } catch (ExecutionException e) {
@@ -217,49 +231,10 @@ final class S3Client implements AutoCloseable {
     }
 
     private Response noteSlowDown(Response response) {
-        if (saysSlowDown(response)) {
+        if (Answers.saysSlowDown(response)) {
             hedger.noteSlowDown();
         }
         return response;
-    }
-
-    /** The reply to a HEAD has no body in which to say so, and KMS says it with a 400. */
-    private static boolean saysSlowDown(Response response) {
-        return response.status() == 503
-                || response.status() == 429
-                || (response.status() == 400 && codeOf(response).endsWith("ThrottlingException"));
-    }
-
-    private static String codeOf(Response response) {
-        Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
-        return error.find() ? error.group(1) : "";
-    }
-
-    private static boolean isAnswer(S3Request request, Response response) {
-        return isSuccess(request, response) || findsNothing(request.method(), response);
-    }
-
-    /** A gateway's error page can come with 200 too. A listing is parsed. */
-    private static boolean isSuccess(S3Request request, Response response) {
-        if (response.status() / 100 != 2) {
-            return false;
-        } else if (request.method().equals(HttpMethod.DELETE)) {
-            return response.body().length == 0;
-        } else if (request.method().equals(HttpMethod.PUT)) {
-            // Its type says nothing: some stores call their empty reply HTML.
-            return response.isStorages()
-                    && response.body().length == 0
-                    && (request.length() == 0 || !response.describesEmptyFile());
-        }
-        return (response.isStorages() && !response.isWebPage())
-                || !request.query().isEmpty();
-    }
-
-    private static boolean findsNothing(HttpMethod method, Response response) {
-        String code = codeOf(response);
-        return response.status() == 404
-                ? method.equals(HttpMethod.HEAD) || (code.equals("NoSuchKey") && !method.equals(HttpMethod.PUT))
-                : response.status() == PAST_THE_END && code.equals("InvalidRange");
     }
 
     /**
