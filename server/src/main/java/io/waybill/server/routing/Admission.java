@@ -41,8 +41,8 @@ public final class Admission {
     private static final long MAX_RUNNABLE_PER_CORE = 8;
     /** Beyond this many a busy reader waits only briefly, since each holds a connection and those must not run out. */
     private static final int LONG_LINE = 4096;
-    /** More than a core can serve, and few enough that refusing them again costs it little. */
-    private static final int RETURNS_PER_CORE_SECOND = 1500;
+    /** About what a core can serve, so that it is neither idle nor busy with refusing them again. */
+    private static final int RETURNS_PER_CORE_SECOND = 1000;
 
     private static final long SECOND = 1_000_000_000;
     private static final long SWEEP_PAUSE = SECOND / 40;
@@ -64,7 +64,7 @@ public final class Admission {
 
     // The line has no lock, or an event loop could wait for it behind a virtual thread that has no core. Whoever
     // removes
-    // a request from the first set answers for it, and the others are indexes, which may hold it a little longer.
+    // a reply from the first set answers for it, and the others are indexes, which may hold it a little longer.
     private final Set<CompletableFuture<Reply>> waiting = ConcurrentHashMap.newKeySet();
     private final NavigableSet<Waiter> byRank =
             new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparingLong(Waiter::number));
@@ -148,6 +148,7 @@ public final class Admission {
         return starting.get() < cores.count() && cores.runnable() < MAX_RUNNABLE_PER_CORE * cores.count();
     }
 
+    @SuppressWarnings("UndefinedEquals") // A CompletableFuture equals only itself.
     private boolean take(Waiter waiter) {
         byRank.remove(waiter);
         byAge.remove(waiter);

@@ -135,7 +135,7 @@ class AdmissionTest {
                         .filter(CompletableFuture::isDone)
                         .map(reply -> reply.resultNow().headers().get("Retry-After"))
                         .distinct())
-                .containsExactly("1", "2", "3", "4");
+                .containsExactly("1", "2", "3", "4", "5", "6");
     }
 
     @Test
