@@ -36,15 +36,14 @@ import org.jspecify.annotations.Nullable;
  * the tables' names, {@link #prepare} reads and checks files outside any lock, and {@link #enqueue} builds the next
  * versions under the tables' locks. The {@link Step} takes it from there.
  *
- * <p>An attempt makes new versions of all of the commit's tables, or is a replay, a refusal or a change of nothing. It
- * takes the locks in the order of the tables' ids. A refusal that would let the sender delete files which may be live
- * becomes a 422.
+ * <p>An attempt makes new versions of all of the commit's tables, or is a replay, a refusal or a change of nothing. A
+ * refusal that would let the sender delete files which may be live becomes a 422.
  */
 final class Attempt {
     private static final long FAR_BEHIND_MILLIS = 5_000;
 
-    /** How long a transaction holds some tables while it waits for another. */
-    private static final Duration LONGEST_HOLD = Duration.ofSeconds(2);
+    /** How long a transaction keeps its slots in some queues while another stands still. */
+    private static final Duration LONGEST_STALL = Duration.ofSeconds(2);
 
     /**
      * The most files that are looked up for a caller without a grant, who has no right to hold a table's lock for long.
@@ -60,10 +59,10 @@ final class Attempt {
     private final Transaction transaction;
     private final List<Long> extras;
     private final List<Target> targets;
+    private final List<Lane> lanes;
     private final Step step;
     private boolean lostRace;
     private boolean rebased;
-    private @Nullable Lane heldUpBy;
 
     /** What a change is expected to be: refused, valid only on the version that its writer saw, or open to a rebase. */
     enum Outlook {
@@ -92,6 +91,7 @@ final class Attempt {
         this.targets = commit.changes().stream()
                 .map(change -> new Target(change, commit.caller(), transaction, lanes, platform.random()))
                 .toList();
+        this.lanes = targets.stream().map(Target::lane).filter(Objects::nonNull).sorted(Comparator.comparingLong(Lane::tableId)).toList();
         this.extras = Extras.of(targets.stream().map(Target::extras).toList());
         this.step = newStep.apply(transaction);
     }
@@ -102,8 +102,7 @@ final class Attempt {
 
     /** False if a rename came between the reads of two names, and both led to one table. */
     boolean hasDistinctTables() {
-        List<Lane> lanes = lanes();
-        return lanes.stream().map(Lane::tableId).distinct().count() == lanes.size();
+        return lanes.size() < 2 || lanes.stream().map(Lane::tableId).distinct().count() == lanes.size();
     }
 
     /** Whether it was refused only because another commit was quicker. */
@@ -130,40 +129,31 @@ final class Attempt {
 
     /**
      * Builds the step and queues it in its lanes. Returns the decision that holds if the log applies it. Returns null,
-     * for a new attempt, if a transaction gave up waiting for one of its tables' locks.
+     * for a new attempt, if it was overtaken or could not get its tables' locks.
      *
      * @param aside whether the step leaves the queues again at once, so that nothing is built on it
      */
     @Nullable
-    Decision enqueue(boolean aside) {
-        List<Lane> lanes = lanes();
+    Decision enqueue(Builds builds, boolean aside) {
         if (!aside) {
-            step.takeSlots(lanes, LONGEST_HOLD);
+            step.takeSlots(lanes, LONGEST_STALL);
         }
-        Decision intended = holding(lanes, 0, () -> {
-            Map<Lane, Lane.Tip> tips = new LinkedHashMap<>();
-            lanes.forEach(lane -> tips.put(lane, lane.tip()));
+        return builds.run(lanes, tips -> {
             Map<Lane, TableState> made = new HashMap<>();
             Decision decision = decide(tips, made);
-            tips.forEach((lane, tip) -> step.join(lane, tip, made.get(lane)));
-            if (aside) {
-                step.giveWay();
-            }
-            return decision;
+            return () -> {
+                tips.forEach((lane, tip) -> step.join(lane, tip, made.get(lane)));
+                if (aside) {
+                    step.giveWay();
+                }
+                return decision;
+            };
         });
-        if (heldUpBy != null) {
-            var _ = heldUpBy.building.run(() -> true);
-        }
-        return intended;
     }
 
-    /** The tables' lanes in the order of their ids, so that two transactions cannot wait for each other's locks. */
+    /** The tables' lanes in the order of their ids, so that two transactions do not wait for each other's slots. */
     List<Lane> lanes() {
-        return targets.stream()
-                .map(Target::lane)
-                .filter(Objects::nonNull)
-                .sorted(Comparator.comparingLong(Lane::tableId))
-                .toList();
+return lanes;
     }
 
     private Outlook prepare(Target target) {
@@ -380,19 +370,5 @@ final class Attempt {
                 .map(addition -> addition.files().get())
                 .mapToLong(files -> 1L + files.added().size() + files.removed().size())
                 .sum();
-    }
-
-    private @Nullable Decision holding(List<Lane> lanes, int held, Supplier<Decision> work) {
-        if (held == lanes.size()) {
-            return work.get();
-        }
-        Lane next = lanes.get(held);
-        Supplier<@Nullable Decision> rest = () -> holding(lanes, held + 1, work);
-        return held == 0
-                ? next.building.run(rest)
-                : next.building.run(LONGEST_HOLD, rest, () -> {
-                    heldUpBy = next;
-                    return null;
-                });
     }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One table on one node: its newest committed version, and the undecided steps that are queued on top of it. A lane has
- * no thread of its own. Requests build their steps one at a time in {@link #building}, and each step settles or
+ * no thread of its own. Requests build their steps one at a time ({@link Builds}), and each step settles or
  * abandons its own link once it has the log's verdict.
  *
  * <p>The queued versions form one unbroken chain, each built on the one before it, and the committed version never goes
@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lane {
     static final int MAX_UNDECIDED = 256;
-
-    /** The table's lock, under which steps are built and queued. */
-    final OneAtATime building;
 
     final QueueSlots slots;
     final LoadPredictor loads = new LoadPredictor();
@@ -42,6 +39,9 @@ final class Lane {
      */
     private long generation;
 
+    /** How many steps have ever joined, also those that left at once. */
+    private long joined;
+
     private volatile long weight = 1024;
 
     /** A step's part in this lane. A refusal leaves the table as it was, and has no edits. */
@@ -52,10 +52,10 @@ final class Lane {
             @Nullable TableState table,
             Overlay rows,
             @Nullable Step after,
-            long generation) {}
+            long generation,
+ long joined) {}
 
     Lane(long tableId, Ledger ledger, Waits waits, Consumer<Lane> onResize) {
-        this.building = new OneAtATime(waits);
         this.slots = new QueueSlots(MAX_UNDECIDED, waits);
         this.tableId = tableId;
         this.ledger = ledger;
@@ -97,8 +97,12 @@ final class Lane {
                 versions.isEmpty() ? committed() : versions.getLast().table,
                 rows,
                 undecided.isEmpty() ? null : undecided.getLast().step,
-                generation);
+                generation, joined);
     }
+
+    synchronized boolean hasBeenJoinedSince(Tip tip) {
+ return joined != tip.joined;
+}
 
     /** Whether the newest version, queued or committed, is still this one. */
     boolean endsAt(Head base) {
@@ -128,6 +132,7 @@ final class Lane {
      * a gap in the chain would show the next step a version without the rows that belong to it.
      */
     synchronized void enqueue(Link link, Tip builtOn) {
+        joined++;
         if (builtOn.generation == generation) {
             undecided.add(link);
         }

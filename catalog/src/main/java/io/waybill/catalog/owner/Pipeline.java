@@ -1,5 +1,6 @@
 package io.waybill.catalog.owner;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Platform;
@@ -57,6 +58,7 @@ public final class Pipeline {
     private final Platform platform;
     private final Waits waits;
     private final Lanes lanes;
+    private final TableLocks locks;
     private final InFlightCommits inFlight;
     private final Censuses censuses;
     private final LongAdder rebased = new LongAdder();
@@ -71,6 +73,7 @@ public final class Pipeline {
         this.waits = new Waits(platform);
         this.inFlight = new InFlightCommits(ledger);
         this.lanes = new Lanes(ledger, waits, cacheBytes);
+        this.locks = new TableLocks(waits);
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }
 
@@ -108,6 +111,7 @@ public final class Pipeline {
         Stages stages = Stages.current();
         boolean borrows = names.size() > 1 && commit.caller().denial() == null;
         QueueTimeout timeout = new QueueTimeout(warehouse, waits, names.size() > 1);
+        Builds builds = new Builds(locks, platform);
         Decision decision = untilDecided(() -> {
             if (borrows) {
                 borrower.borrow(names, TIME_FOR_TRANSACTION);
@@ -136,7 +140,7 @@ public final class Pipeline {
             try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Attempt.Outlook.DOOMED));
                     Step step = attempt.step()) {
                 attempts.add(step);
-                Decision intended = attempt.enqueue(aside);
+                Decision intended = attempt.enqueue(builds, aside);
                 if (intended == null) {
                     return null;
                 }
@@ -179,7 +183,7 @@ public final class Pipeline {
             // The history is read before the lock is taken, so that appends go on while a long one is read.
             requireNonNullElse(lane.committed(), table).readHistory();
             try (Step step = newStep(new Transaction(ledger.rows()))) {
-                return lane.building.run(() -> enqueueFile(lane, step)).get();
+                return locked(lane, () -> enqueueFile(lane, step)).get();
             }
         });
     }
@@ -195,8 +199,7 @@ public final class Pipeline {
         Lane lane = lanes.of(tableId);
         try (Step step = newStep(new Transaction(ledger.rows()))) {
             basis.forEach(step.transaction()::require);
-            return lane.building
-                    .run(() -> enqueue(lane, lane.tip(), step, change))
+            return locked(lane, () -> enqueue(lane, lane.tip(), step, change))
                     .get();
         }
     }
@@ -205,6 +208,11 @@ public final class Pipeline {
     public Draft preview(long tableId) {
         Lane lane = lanes.of(tableId);
         return lane.draft(lane.tip(), 0);
+    }
+
+    /** For the catalog's own changes, which read no storage. */
+    private <T> T locked(Lane lane, Supplier<T> work) {
+        return requireNonNull(locks.holding(List.of(lane.tableId()), _ -> work.get()));
     }
 
     /** Loads that arrive together share one file, and a standard commit's file serves them too. */

@@ -29,6 +29,9 @@ public final class Parallel {
 
     /** No work outlives the call, even if some of it fails. */
     public <T, R> List<R> map(List<T> items, Function<T, R> work) {
+        if (items.size() < 2) {
+            return items.isEmpty() ? List.of() : Collections.singletonList(work.apply(items.getFirst()));
+        }
         List<R> results = new ArrayList<>(Collections.nCopies(items.size(), null));
         AtomicInteger next = new AtomicInteger();
         Runnable worker = () -> {
@@ -41,10 +44,11 @@ public final class Parallel {
             }
         };
         List<CompletableFuture<Void>> others = IntStream.range(1, Math.min(items.size(), MAX_WIDTH))
-                .mapToObj(_ -> start(worker))
+                .mapToObj(_ -> start(CriticalSection.inherit(worker)))
                 .toList();
         CompletableFuture<Void> own = CompletableFuture.runAsync(worker, Runnable::run);
-        await(CompletableFuture.allOf(
+        // This is no wait that leaves a critical section. The workers leave it themselves if they have to wait.
+        join(CompletableFuture.allOf(
                 Stream.concat(Stream.of(own), others.stream()).toArray(CompletableFuture[]::new)));
         return results;
     }
@@ -67,6 +71,13 @@ public final class Parallel {
 
     /** Waits for a future, and throws its failure as it was thrown. */
     public static <T> T await(CompletableFuture<T> future) {
+        if (!future.isDone()) {
+            CriticalSection.leave();
+        }
+        return join(future);
+    }
+
+    private static <T> T join(CompletableFuture<T> future) {
         try {
             return future.join();
         } catch (CompletionException e) {

@@ -221,6 +221,7 @@ public final class Warehouse {
 
     private OptionalLong sizeOf(String location) {
         requireInside(location);
+CriticalSection.leave();
         try {
             return OptionalLong.of(io.newInputFile(location).getLength());
         } catch (NotFoundException _) {
@@ -246,6 +247,10 @@ public final class Warehouse {
     }
 
     public byte @Nullable [] readIfPresent(String location) {
+        return CriticalSection.readOnce(location, MAX_FILE_BYTES, () -> fetch(location));
+    }
+
+    private byte @Nullable [] fetch(String location) {
         try (InputStream in = openIfPresent(location)) {
             return in == null ? null : readBounded(in, location);
         } catch (IOException e) {
@@ -255,6 +260,10 @@ public final class Warehouse {
 
     /** No more than the first bytes of a file that a request depends on. */
     public byte[] readStart(String location, int length) {
+        return required(CriticalSection.readOnce(location, length, () -> fetchStart(location, length)), location);
+    }
+
+    private byte[] fetchStart(String location, int length) {
         try (InputStream in = open(location)) {
             return in.readNBytes(length);
         } catch (IOException e) {
@@ -299,6 +308,7 @@ public final class Warehouse {
         if (write != null) {
             Parallel.await(write.done);
         }
+        CriticalSection.leave();
         return StoredBytes.open(io, location);
     }
 
