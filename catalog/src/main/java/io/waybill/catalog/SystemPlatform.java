@@ -3,7 +3,6 @@ package io.waybill.catalog;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -35,7 +34,7 @@ final class SystemPlatform implements Platform {
 
     @Override
     public CompletableFuture<Void> after(Duration delay) {
-        return new CompletableFuture<Void>().completeOnTimeout(null, delay.toNanos(), TimeUnit.NANOSECONDS);
+        return SharedTimers.after(delay);
     }
 
     @Override

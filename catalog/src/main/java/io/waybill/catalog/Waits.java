@@ -27,7 +27,8 @@ public record Waits(Platform platform) {
         if (!work.isDone()) {
             CompletableFuture<Void> timer = platform.after(limit);
             CompletableFuture.anyOf(work, timer).exceptionally(_ -> null).join();
-            timer.cancel(false);
+            // Cancelling it would build a stack trace.
+            timer.complete(null);
         }
         return work.isDone();
     }

@@ -79,6 +79,10 @@ public sealed interface Outcome {
         };
     }
 
+    static boolean isRefusal(byte[] packed) {
+        return packed[0] == 'R';
+    }
+
     default byte[] pack() {
         Packer out = new Packer();
         switch (this) {

@@ -86,7 +86,7 @@ public final class Transaction {
     public Command command(Command.@Nullable Claim claim) {
         // A client deletes its files at a refusal, so one that changed a table would break it.
         Invariant.check(
-                claim == null || edits.isEmpty() || !(Outcome.read(claim.outcome()) instanceof Outcome.Refused),
+                claim == null || edits.isEmpty() || !Outcome.isRefusal(claim.outcome()),
                 "A refusal must change no row");
         return new Command(claim, conditions, edits);
     }

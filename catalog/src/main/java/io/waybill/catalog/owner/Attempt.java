@@ -2,6 +2,7 @@ package io.waybill.catalog.owner;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -91,7 +91,11 @@ final class Attempt {
         this.targets = commit.changes().stream()
                 .map(change -> new Target(change, commit.caller(), transaction, lanes, platform.random()))
                 .toList();
-        this.lanes = targets.stream().map(Target::lane).filter(Objects::nonNull).sorted(Comparator.comparingLong(Lane::tableId)).toList();
+        this.lanes = targets.stream()
+                .map(Target::lane)
+                .filter(Objects::nonNull)
+                .sorted(Comparator.comparingLong(Lane::tableId))
+                .toList();
         this.extras = Extras.of(targets.stream().map(Target::extras).toList());
         this.step = newStep.apply(transaction);
     }
@@ -153,7 +157,7 @@ final class Attempt {
 
     /** The tables' lanes in the order of their ids, so that two transactions do not wait for each other's slots. */
     List<Lane> lanes() {
-return lanes;
+        return lanes;
     }
 
     private Outlook prepare(Target target) {
@@ -292,6 +296,9 @@ return lanes;
     private @Nullable Receipt landedBefore(Map<Lane, Draft> drafts) {
         Map<Target, List<Repeats.Earlier>> earlier = new LinkedHashMap<>();
         targets.forEach(target -> earlier.put(target, target.earlier(drafts.get(target.lane()), ledger.rows())));
+        if (Iterables.all(earlier.values(), List::isEmpty)) {
+            return null;
+        }
         int snapshots = targets.stream()
                 .mapToInt(target -> target.repeats().snapshots())
                 .sum();

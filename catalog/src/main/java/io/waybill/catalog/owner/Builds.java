@@ -94,7 +94,8 @@ final class Builds {
             if (lostBuilds < MAX_LOST_BUILDS && lostTime.compareTo(MAX_LOST_TIME) < 0) {
                 giveUp();
             } else {
-                var _ = platform.after(MAX_LOST_TIME.plus(lostTime.multipliedBy(2))).thenRun(this::giveUp);
+                var _ = platform.after(MAX_LOST_TIME.plus(lostTime.multipliedBy(2)))
+                        .thenRun(this::giveUp);
             }
         }
 

@@ -53,7 +53,7 @@ final class Lane {
             Overlay rows,
             @Nullable Step after,
             long generation,
- long joined) {}
+            long joined) {}
 
     Lane(long tableId, Ledger ledger, Waits waits, Consumer<Lane> onResize) {
         this.slots = new QueueSlots(MAX_UNDECIDED, waits);
@@ -88,21 +88,25 @@ final class Lane {
 
     synchronized Tip tip() {
         // A refusal's table does not count: if it is out of date, refusals would hand it on to each other for ever.
-        List<Link> versions =
-                undecided.stream().filter(link -> link.edits != null).toList();
-        Overlay rows = new Overlay(
-                ledger.rows(),
-                versions.stream().map(link -> requireNonNull(link.edits)).toList());
+        List<Overlay.Edits> edits = new ArrayList<>(undecided.size());
+        TableState newest = null;
+        for (Link link : undecided) {
+            if (link.edits != null) {
+                edits.add(link.edits);
+                newest = link.table;
+            }
+        }
         return new Tip(
-                versions.isEmpty() ? committed() : versions.getLast().table,
-                rows,
+                edits.isEmpty() ? committed() : newest,
+                new Overlay(ledger.rows(), edits),
                 undecided.isEmpty() ? null : undecided.getLast().step,
-                generation, joined);
+                generation,
+                joined);
     }
 
     synchronized boolean hasBeenJoinedSince(Tip tip) {
- return joined != tip.joined;
-}
+        return joined != tip.joined;
+    }
 
     /** Whether the newest version, queued or committed, is still this one. */
     boolean endsAt(Head base) {

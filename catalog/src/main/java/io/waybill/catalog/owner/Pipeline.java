@@ -34,6 +34,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -103,7 +104,13 @@ public final class Pipeline {
         List<TableIdentifier> names =
                 commit.changes().stream().map(TableChange::name).toList();
 
-        if (names.stream().map(Names::key).map(ByteBuffer::wrap).distinct().count() < names.size()) {
+        if (names.size() > 1
+                && names.stream()
+                                .map(Names::key)
+                                .map(ByteBuffer::wrap)
+                                .distinct()
+                                .count()
+                        < names.size()) {
             throw new Refusal(Problem.UNPROCESSABLE, "Two of the transaction's names are the same in UTF-8");
         }
         long beganMillis = ledger.now();
@@ -154,10 +161,12 @@ public final class Pipeline {
                     pass.leave();
                 }
                 Uploads shared = intended.tables().isEmpty() ? null : commit.sharedFiles();
-                if (timeout.endsEarly(step, attempt.lanes(), shared)) {
+                CompletableFuture<Verdict> sent =
+                        step.send(ledger, commit.ticket().claim(intended.outcome()), shared);
+                if (timeout.endsEarly(step, attempt.lanes(), shared, sent)) {
                     pass.leave();
                 }
-                Verdict verdict = step.propose(ledger, commit.ticket().claim(intended.outcome()), shared);
+                Verdict verdict = step.settle(sent);
                 timeout.ended(attempt.lanes());
                 if (attempt.rebased() && verdict instanceof Verdict.Applied) {
                     rebased.increment();
@@ -199,8 +208,7 @@ public final class Pipeline {
         Lane lane = lanes.of(tableId);
         try (Step step = newStep(new Transaction(ledger.rows()))) {
             basis.forEach(step.transaction()::require);
-            return locked(lane, () -> enqueue(lane, lane.tip(), step, change))
-                    .get();
+            return locked(lane, () -> enqueue(lane, lane.tip(), step, change)).get();
         }
     }
 

@@ -77,9 +77,12 @@ final class QueueTimeout {
 
     /** Lets the commits that a transaction on these tables has just undone get through. Returns whether it waited. */
     boolean waitsOutPause(List<Lane> lanes) {
+        if (!isTransaction) {
+            return false;
+        }
         CompletableFuture<Void> pauses = CompletableFuture.allOf(
                 lanes.stream().map(lane -> lane.timeouts.pause()).toArray(CompletableFuture[]::new));
-        if (!isTransaction || pauses.isDone()) {
+        if (pauses.isDone()) {
             return false;
         }
         pauses.join();
@@ -87,11 +90,14 @@ final class QueueTimeout {
     }
 
     /** Waits for what a queued step needs of storage, and has it give way if that takes too long. Returns whether it did. */
-    boolean endsEarly(Step step, List<Lane> lanes, @Nullable Uploads shared) {
+    boolean endsEarly(Step step, List<Lane> lanes, @Nullable Uploads shared, CompletableFuture<?> verdict) {
         beganNanos = waits.platform().nanoTime();
         CompletableFuture<Void> checked = step.uploads().checked();
         long writes = warehouse.writesBegun();
-        if (isTransaction ? waits.within(timeout(lanes), step.needs(shared)) : waits.within(SHORTEST, checked)) {
+        // A commit sleeps until its verdict, and not only until its check, which saves it a wake-up.
+        if (isTransaction
+                ? waits.within(timeout(lanes), step.needs(shared))
+                : checked.isDone() || waits.within(SHORTEST, verdict) || checked.isDone()) {
             return false;
         }
         warehouse.noteLate(writes);

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,24 +114,32 @@ final class Step implements AutoCloseable {
         lane.enqueue(link, tip);
     }
 
+    /** Has the log decide it. See {@link #send}. */
+    Verdict propose(Ledger ledger, Command.@Nullable Claim claim, @Nullable Uploads sharedFiles) {
+        return settle(send(ledger, claim, sharedFiles));
+    }
+
     /**
-     * Has the log decide it. Its predecessors need only have been proposed: the log keeps their order, and if one of
-     * them fails, so does this step's condition.
+     * Proposes it as soon as it can be, on whichever thread makes that so. Its predecessors need only have been proposed:
+     * the log keeps their order, and if one of them fails, so does this step's condition.
      *
      * @param sharedFiles what the request wrote before this attempt, if the attempt needs it
      */
-    Verdict propose(Ledger ledger, Command.@Nullable Claim claim, @Nullable Uploads sharedFiles) {
-        Verdict verdict = new Verdict.Stale();
+    CompletableFuture<Verdict> send(Ledger ledger, Command.@Nullable Claim claim, @Nullable Uploads sharedFiles) {
         Stages stages = Stages.current();
+        Command command = transaction.command(claim);
+        return needs(sharedFiles).thenCompose(_ -> {
+            stages.end(Stages.Stage.UPLOAD);
+            return submit(ledger, command);
+        });
+    }
+
+    /** Waits for the verdict on what was sent, and leaves the lanes. */
+    Verdict settle(CompletableFuture<Verdict> sent) {
+        Verdict verdict = new Verdict.Stale();
         try {
-            Command command = transaction.command(claim);
-            // Chained, so that a queue of steps reaches the log without each waiting for its own thread to be
-            // scheduled.
-            verdict = Parallel.await(needs(sharedFiles).thenCompose(_ -> {
-                stages.end(Stages.Stage.UPLOAD);
-                return submit(ledger, command);
-            }));
-            stages.end(Stages.Stage.LOG);
+            verdict = Parallel.await(sent);
+            Stages.current().end(Stages.Stage.LOG);
             return verdict;
         } finally {
             leave(verdict instanceof Verdict.Applied);
@@ -182,9 +189,7 @@ final class Step implements AutoCloseable {
         if (!predecessorsProposed.stream().allMatch(CompletableFuture::join) || wouldUndoAQueue()) {
             return CompletableFuture.completedFuture(new Verdict.Stale());
         }
-        Invariant.check(
-                uploads.written().state() == Future.State.SUCCESS,
-                "A version's files must be in storage before it is proposed");
+        Invariant.check(uploads.areWritten(), "A version's files must be in storage before it is proposed");
         CompletableFuture<Verdict> verdict = ledger.propose(command);
         release(true);
         return verdict;

@@ -1,5 +1,6 @@
 package io.waybill.tables.files;
 
+import com.google.common.collect.Iterables;
 import io.waybill.tables.memory.Content;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,9 +8,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The files that one commit is writing. They are awaited before it is proposed, and deleted if it never lands. */
 public final class Uploads {
@@ -54,8 +55,18 @@ public final class Uploads {
     }
 
     public CompletableFuture<Void> written() {
-        return CompletableFuture.allOf(
-                Stream.concat(writes.values().stream(), checks.stream()).toArray(CompletableFuture[]::new));
+        return CompletableFuture.allOf(awaited().toArray(CompletableFuture[]::new));
+    }
+
+    /** Whether every file is in storage by now, and every check has passed. */
+    public boolean areWritten() {
+        return Iterables.all(awaited(), it -> it.state() == Future.State.SUCCESS);
+    }
+
+    private List<CompletableFuture<Void>> awaited() {
+        List<CompletableFuture<Void>> all = new ArrayList<>(writes.values());
+        all.addAll(checks);
+        return all;
     }
 
     /** Only for files that no command can make live any more. One that stays behind only wastes space. */

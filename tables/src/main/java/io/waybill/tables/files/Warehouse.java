@@ -221,7 +221,7 @@ public final class Warehouse {
 
     private OptionalLong sizeOf(String location) {
         requireInside(location);
-CriticalSection.leave();
+        CriticalSection.leave();
         try {
             return OptionalLong.of(io.newInputFile(location).getLength());
         } catch (NotFoundException _) {

@@ -23,7 +23,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.lang.ref.SoftReference;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -57,13 +56,13 @@ public final class AvroFile {
 
     static final int HEAP_BYTES_PER_RECORD = 100;
 
-    private static final LoadingCache<ByteBuffer, Schema> SCHEMAS = Caffeine.newBuilder()
+    private static final LoadingCache<String, Schema> SCHEMAS = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MAX_CACHED_SCHEMA_BYTES)
-            .weigher((ByteBuffer text, Schema _) -> text.capacity())
+            .weigher((String text, Schema _) -> text.length())
             .build(text -> new Schema.Parser(NameValidator.NO_VALIDATION)
                     .setValidateDefaults(false)
-                    .parse(UTF_8.decode(text.duplicate()).toString()));
+                    .parse(text));
 
     static {
         // Iceberg registers its "map" type with Avro as this class loads. A schema parsed sooner would lack it for
@@ -165,7 +164,7 @@ public final class AvroFile {
     /** The same records under another schema, which must encode them alike. The file must have been read. */
     AvroFile withSchema(String json) {
         byte[] text = json.getBytes(UTF_8);
-        Schema other = SCHEMAS.get(ByteBuffer.wrap(text));
+        Schema other = SCHEMAS.get(json);
         try (CountingInputStream file = new CountingInputStream(source.get())) {
             Map<String, byte[]> fields = new AvroStream(file, _ -> true).header();
             fields.put(DataFileConstants.SCHEMA, text);
@@ -333,14 +332,15 @@ public final class AvroFile {
     }
 
     private static Schema schemaOf(AvroStream in) {
-        return SCHEMAS.get(ByteBuffer.wrap(requireNonNull(in.header().get(DataFileConstants.SCHEMA))));
+        return SCHEMAS.get(new String(requireNonNull(in.header().get(DataFileConstants.SCHEMA)), UTF_8));
     }
 
     /** Offers each non-null field of a record to the reader, under the name that the spec gives its id. */
     static void readFields(Schema record, Decoder in, FieldReader reader) throws IOException {
+        List<String> names = WrittenSchema.namesOf(record);
         for (Schema.Field field : record.getFields()) {
             Schema type = resolve(field.schema(), in);
-            if (type.getType() != Schema.Type.NULL && !reader.read(WrittenSchema.nameOf(field), type)) {
+            if (type.getType() != Schema.Type.NULL && !reader.read(names.get(field.pos()), type)) {
                 GenericDatumReader.skip(type, in);
             }
         }

@@ -15,13 +15,11 @@ import org.apache.iceberg.GenericPartitionFieldSummary;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.types.Comparators;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.NaNUtil;
 import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +64,14 @@ public final class ManifestBuilder {
         this.out = new AvroWriter<>(format::write);
     }
 
+    /** Gives a file that was made without a partition an empty one. Iceberg would print an Avro schema for each. */
+    public static void givePartition(DataFile file, int formatVersion, PartitionSpec spec) {
+        ((StructLike) file)
+                .set(
+                        ManifestFormat.PARTITION,
+                        ManifestFormat.of(formatVersion, spec).newPartition());
+    }
+
     /** Gives these files these sizes as they are added, whatever they state. */
     public ManifestBuilder correcting(Map<String, Long> trueSizes) {
         sizes = trueSizes;
@@ -107,11 +113,7 @@ public final class ManifestBuilder {
                         ? table.schemaJson()
                         : SchemaParser.toJson(spec.schema()));
         header.put("schema-id", String.valueOf(schemaId));
-        header.put(
-                "partition-spec",
-                JsonUtil.parse(
-                        PartitionSpecParser.toJson(spec),
-                        json -> json.get("fields").toString()));
+        header.put("partition-spec", table.partitionFieldsJson(spec.specId()));
         header.put("partition-spec-id", String.valueOf(spec.specId()));
         byte[] bytes = out.finish(format.schemaText(), header);
 
@@ -143,7 +145,9 @@ public final class ManifestBuilder {
 
     private void append(Row row) {
         Reservation.take(HEAP_BYTES_PER_ROW + HEAP_BYTES_PER_ROW * spec.fields().size());
-        Long size = sizes.get(row.file.get(PATH, CharSequence.class).toString());
+        Long size = sizes.isEmpty()
+                ? null
+                : sizes.get(row.file.get(PATH, CharSequence.class).toString());
         if (size != null) {
             row.file.set(SIZE, size);
         }

@@ -31,6 +31,7 @@ import org.apache.avro.io.EncoderFactory;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.avro.AvroSchemaUtil;
@@ -75,6 +76,7 @@ final class ManifestFormat {
     private final DatumWriter<StructLike> writer;
     private final GenericRecord entryTemplate;
     private final GenericRecord fileTemplate;
+    private final PartitionData partitionTemplate;
     private final int[] sources;
     private final LoadingCache<Schema, DatumReader<GenericRecord>> readers;
 
@@ -90,6 +92,7 @@ final class ManifestFormat {
         this.writer = InternalWriter.create(schema);
         this.entryTemplate = GenericRecord.create(entryType);
         this.fileTemplate = GenericRecord.create(entryType.fieldType(DATA_FILE).asStructType());
+        this.partitionTemplate = new PartitionData(spec.partitionType());
         this.sources = fileTemplate.struct().fields().stream()
                 .mapToInt(field -> FILE_FIELDS.indexOf(field.name()))
                 .toArray();
@@ -113,6 +116,10 @@ final class ManifestFormat {
 
     static int positionOf(String fileField) {
         return FILE_FIELDS.indexOf(fileField);
+    }
+
+    PartitionData newPartition() {
+        return partitionTemplate.copy();
     }
 
     byte[] schemaText() {

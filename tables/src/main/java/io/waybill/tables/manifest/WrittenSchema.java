@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Sets;
 import com.google.common.primitives.Ints;
 import io.waybill.tables.Refusal;
@@ -41,6 +42,9 @@ public final class WrittenSchema {
     private static final Cache<Schema, Ids> IDS =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
+    private static final Map<Schema, List<String>> NAMES =
+            new MapMaker().weakKeys().makeMap();
+
     /**
      * @param lacking a field that has no id, if there is one
      * @param flaw why readers would fail on it or disagree, if they would
@@ -55,8 +59,14 @@ public final class WrittenSchema {
 
     private WrittenSchema() {}
 
-    /** The name that the spec gives a field. Its own counts only if it has no id. */
-    static String nameOf(Schema.Field field) {
+    /** The names that the spec gives a record's fields, in order. A field's own counts only if it has no id. */
+    static List<String> namesOf(Schema record) {
+        return NAMES.computeIfAbsent(
+                record,
+                _ -> record.getFields().stream().map(WrittenSchema::nameOf).toList());
+    }
+
+    private static String nameOf(Schema.Field field) {
         Integer id = idOf(field);
         NestedField known = FIELDS.get(id);
         return id == null ? field.name() : known == null ? "" : known.name();

@@ -25,8 +25,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.TableMetadata;
@@ -68,6 +70,7 @@ public final class Definition {
     private final long weight;
     private final String metadataDirectory;
     private final Territory territory;
+    private final Map<Integer, String> partitionFields = new ConcurrentHashMap<>(2);
 
     /** @param json every field but the schemas */
     private Definition(String json, SortedMap<Integer, StoredSchema> schemas) {
@@ -188,6 +191,15 @@ public final class Definition {
     /** The current schema. */
     public String schemaJson() {
         return schemaJson;
+    }
+
+    /** The fields of one of its partition specs, as a manifest's header has them. */
+    public String partitionFieldsJson(int specId) {
+        return partitionFields.computeIfAbsent(
+                specId,
+                _ -> JsonUtil.parse(
+                        PartitionSpecParser.toJson(metadata.spec(specId)),
+                        json -> json.get("fields").toString()));
     }
 
     public int formatVersion() {

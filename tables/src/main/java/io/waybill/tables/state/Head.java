@@ -8,7 +8,6 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,7 +110,9 @@ public record Head(
     }
 
     private static long[] perList(LongSupplier next) {
-        return LongStream.generate(next).limit(ListKind.values().length).toArray();
+        long[] values = new long[ListKind.values().length];
+        Arrays.setAll(values, _ -> next.getAsLong());
+        return values;
     }
 
     private Packer identity() {

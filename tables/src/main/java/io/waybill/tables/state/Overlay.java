@@ -3,7 +3,6 @@ package io.waybill.tables.state;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -27,7 +26,28 @@ public final class Overlay {
         }
     }
 
-    private record Key(boolean isNote, ByteBuffer bytes) {}
+    /** It is hashed once, since a read looks for it in the edits of each of hundreds of undecided commits. */
+    private static final class Key {
+        private final boolean isNote;
+        private final byte[] bytes;
+        private final int hash;
+
+        Key(boolean isNote, byte[] bytes) {
+            this.isNote = isNote;
+            this.bytes = bytes;
+            this.hash = Arrays.hashCode(bytes);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Key key && isNote == key.isNote && Arrays.equals(bytes, key.bytes);
+        }
+
+        @Override
+        public int hashCode() {
+            return hash;
+        }
+    }
 
     /** @param undecided oldest first */
     public Overlay(Rows committed, List<Edits> undecided) {
@@ -45,7 +65,7 @@ public final class Overlay {
     }
 
     public byte @Nullable [] get(byte[] key) {
-        return switch (find(new Key(false, ByteBuffer.wrap(key)))) {
+        return switch (find(new Key(false, key))) {
             case null -> committed.get(key);
             case Edit.Put put -> put.value();
             default -> null;
@@ -53,7 +73,7 @@ public final class Overlay {
     }
 
     public byte @Nullable [] note(byte[] key) {
-        return find(new Key(true, ByteBuffer.wrap(key))) instanceof Edit.Note note ? note.value() : committed.note(key);
+        return find(new Key(true, key)) instanceof Edit.Note note ? note.value() : committed.note(key);
     }
 
     /** Reads a value that is a row until it has {@linkplain #turnIntoNote a day left}, and a note from then on. */
@@ -73,15 +93,15 @@ public final class Overlay {
     }
 
     public void put(byte[] key, byte[] value) {
-        own.byKey.put(new Key(false, ByteBuffer.wrap(key)), new Edit.Put(key, value));
+        own.byKey.put(new Key(false, key), new Edit.Put(key, value));
     }
 
     public void delete(byte[] key) {
-        own.byKey.put(new Key(false, ByteBuffer.wrap(key)), new Edit.Delete(key));
+        own.byKey.put(new Key(false, key), new Edit.Delete(key));
     }
 
     public void putNote(byte[] key, byte[] value) {
-        own.byKey.put(new Key(true, ByteBuffer.wrap(key)), new Edit.Note(key, value));
+        own.byKey.put(new Key(true, key), new Edit.Note(key, value));
     }
 
     /** The keys in a range that are committed, and those that the undecided commits put. Deletions are not heeded. */

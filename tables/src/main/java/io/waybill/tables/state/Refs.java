@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import io.waybill.tables.memory.Reservation;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** A version's refs, by name. It shares those that have not lately changed with the versions before it. */
 final class Refs extends AbstractMap<String, SnapshotRef> {
     private static final int MAX_CHANGES = 256;
+
+    /** So few are cheaper to copy than to merge with their changes for each reply. */
+    private static final int FEW = 8;
+
     private static final long BYTES_PER_ENTRY = 48;
 
     private final SortedMap<String, Optional<SnapshotRef>> changes = new TreeMap<>();
@@ -42,9 +47,11 @@ final class Refs extends AbstractMap<String, SnapshotRef> {
 
     /** Keeps small what the next version has to copy. */
     void compact() {
-        if (changes.size() > MAX_CHANGES) {
+        if (changes.size() > MAX_CHANGES || (size <= FEW && !changes.isEmpty())) {
             Reservation.take(BYTES_PER_ENTRY * size);
-            shared = new TreeMap<>(this);
+            Map<String, SnapshotRef> all = new TreeMap<>(shared);
+            changes.forEach((name, ref) -> all.compute(name, (_, _) -> ref.orElse(null)));
+            shared = all;
             changes.clear();
         }
     }
@@ -63,6 +70,9 @@ final class Refs extends AbstractMap<String, SnapshotRef> {
 
     @Override
     public Set<Map.Entry<String, SnapshotRef>> entrySet() {
+        if (changes.isEmpty()) {
+            return Collections.unmodifiableMap(shared).entrySet();
+        }
         return new AbstractSet<>() {
             @Override
             public int size() {

@@ -3,8 +3,12 @@ package io.waybill.tables.validity;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Ascii;
 import io.waybill.tables.Refusal;
+import java.util.Map;
 
 /** Limits on the texts that become keys in a table's JSON, where Java's parser refuses long ones. */
 public final class Texts {
@@ -22,10 +26,20 @@ public final class Texts {
 
     /** Whether every text in it can be stored as it is, which half of a surrogate pair cannot. */
     public static boolean areUnicode(JsonNode json) {
-        return json.isTextual()
-                ? isUnicode(json.textValue())
-                : json.propertyStream().allMatch(field -> isUnicode(field.getKey()))
-                        && json.valueStream().allMatch(Texts::areUnicode);
+        if (json instanceof ArrayNode array) {
+            for (int i = 0; i < array.size(); i++) {
+                if (!areUnicode(array.get(i))) {
+                    return false;
+                }
+            }
+        } else if (json instanceof ObjectNode object) {
+            for (Map.Entry<String, JsonNode> field : object.properties()) {
+                if (!isUnicode(field.getKey()) || !areUnicode(field.getValue())) {
+                    return false;
+                }
+            }
+        }
+        return !(json instanceof TextNode text) || isUnicode(text.textValue());
     }
 
     private static boolean isUnicode(String text) {

@@ -26,7 +26,6 @@ enum BoundsEncoding {
     /** Each bound is read in the one way that it can be, and dropped if there are two. */
     UNSTATED;
 
-    private static final Pattern HEX_BYTES = Pattern.compile("(?:\\p{XDigit}{2})*+");
     private static final Pattern NUMBER = Pattern.compile("[1-9]\\d*+(?:[eE]\\d++)?");
 
     static BoundsEncoding parse(@Nullable String name) {
@@ -64,7 +63,7 @@ enum BoundsEncoding {
     private @Nullable String toHex(JsonNode value, @Nullable Type type) {
         if (this == HEX) {
             String hex = value.textValue();
-            checkArgument(hex != null && HEX_BYTES.matcher(hex).matches(), "The bound %s is not hex", value);
+            checkArgument(hex != null && isHex(hex), "The bound %s is not hex", value);
             // Readers fail on bytes that are no value of the column's type.
             return type == null || fits(hex, type) ? hex : null;
         }
@@ -87,8 +86,17 @@ enum BoundsEncoding {
         };
     }
 
+    private static boolean isHex(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (!HexFormat.isHexDigit(text.charAt(i))) {
+                return false;
+            }
+        }
+        return text.length() % 2 == 0;
+    }
+
     private static boolean mayBeHex(String text, Type type) {
-        return HEX_BYTES.matcher(text).matches() && (type.typeId() == Type.TypeID.STRING || fits(text, type));
+        return isHex(text) && (type.typeId() == Type.TypeID.STRING || fits(text, type));
     }
 
     /** A long or a double may have been an int or a float when the file was written. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.ManifestBuilder;
 import java.util.List;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
@@ -30,8 +31,7 @@ record DataFileReader(WritersTypes types) {
                     plain.set(side, bounds.toHex(plain.get(side), types.schema()));
                 }
             }
-            // Iceberg's parser makes the tuple, and its values are read here.
-            plain.putObject("partition");
+            plain.remove("partition");
             ContentFile<?> file = ContentFileParser.fromJson(plain, spec);
             checkArgument(
                     file instanceof DataFile && file.recordCount() >= 0 && file.firstRowId() == null,
@@ -40,6 +40,7 @@ record DataFileReader(WritersTypes types) {
             checkArgument(
                     FileEntry.isRowFormat(file.format().name()), "%s must be in Parquet, Avro or ORC", file.location());
             requireFields(json.path("partition-field-ids"), spec, file.location());
+            ManifestBuilder.givePartition((DataFile) file, types.formatVersion(), spec);
             readPartition(json.path("partition"), spec, file.partition(), file.location());
             return (DataFile) file;
         });

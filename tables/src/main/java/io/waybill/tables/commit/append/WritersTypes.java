@@ -29,6 +29,10 @@ public final class WritersTypes {
                 : requireNonNullElse(table.schema(schemaId), current);
     }
 
+    int formatVersion() {
+        return table.formatVersion();
+    }
+
     Schema schema() {
         return schema;
     }

@@ -1,5 +1,7 @@
 package io.waybill.tables.commit.compat;
 
+import java.util.regex.Pattern;
+
 /**
  * What a request shows of the library that sent it, which deletes files by rules of its own.
  *
@@ -7,6 +9,7 @@ package io.waybill.tables.commit.compat;
  */
 public record Sender(String library, boolean sendsKey) {
     private static final String JAVA = "Apache Iceberg";
+    private static final Pattern BEFORE_1_10 = Pattern.compile(JAVA + " (0\\.|1\\.\\d\\.|unspecified).*");
 
     /** Iceberg's Java library sends keys from 1.11 on. Before that it cleans up after a create's 503, even a proxy's. */
     public boolean deletesCreate() {
@@ -20,6 +23,6 @@ public record Sender(String library, boolean sendsKey) {
 
     /** See {@link io.waybill.tables.state.HeadTag}. Release 1.9.0 gives its version as "unspecified". */
     public boolean cleansUpByRefs() {
-        return library.matches(JAVA + " (0\\.|1\\.\\d\\.|unspecified).*");
+        return BEFORE_1_10.matcher(library).matches();
     }
 }
