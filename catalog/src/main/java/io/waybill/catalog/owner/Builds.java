@@ -49,7 +49,7 @@ final class Builds {
             Map<Lane, Lane.Tip> tips = Maps.toMap(lanes, Lane::tip);
             long beganNanos = platform.nanoTime();
             Hold hold = new Hold(unlock);
-            Supplier<T> join = new CriticalSection(hold::beforeWait, readsFor(tips)).run(() -> build.apply(tips));
+            Supplier<T> join = new CriticalSection(hold, readsFor(tips)).run(() -> build.apply(tips));
             if (hold.keep()) {
                 return join.get();
             }
@@ -78,7 +78,7 @@ final class Builds {
     }
 
     /** One build's hold on its locks. Its end and a wait race to settle whether it keeps them. */
-    private final class Hold {
+    private final class Hold implements CriticalSection.Hold {
         private final Runnable unlock;
         private final AtomicBoolean hasWaited = new AtomicBoolean();
         private final AtomicBoolean isSettled = new AtomicBoolean();
@@ -87,7 +87,8 @@ final class Builds {
             this.unlock = unlock;
         }
 
-        void beforeWait() {
+        @Override
+        public void beforeWait() {
             if (hasWaited.getAndSet(true)) {
                 return;
             }
@@ -104,7 +105,8 @@ final class Builds {
             return !isSettled.getAndSet(true);
         }
 
-        private void giveUp() {
+        @Override
+        public void giveUp() {
             if (!isSettled.getAndSet(true)) {
                 unlock.run();
             }

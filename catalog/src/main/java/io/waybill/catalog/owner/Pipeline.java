@@ -22,7 +22,6 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.fileguard.Census;
-import io.waybill.tables.commit.validation.NotAtHand;
 import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -277,8 +276,6 @@ public final class Pipeline {
                 }
             } catch (Census.Missing missing) {
                 censuses.supply(missing);
-            } catch (NotAtHand _) {
-                // The next attempt fetches it before it takes the lock.
             } catch (Superseded | FileCheck.FailedLate _) {
                 // Steps that are queued on that version have yet to hear of it.
                 platform.after(Duration.ofMillis(1)).join();

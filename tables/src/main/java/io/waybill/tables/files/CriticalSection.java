@@ -14,15 +14,20 @@ import org.jspecify.annotations.Nullable;
 public final class CriticalSection {
     private static final ScopedValue<CriticalSection> CURRENT = ScopedValue.newInstance();
 
-    private final Runnable unlock;
+    private final Hold hold;
     private final KeptReads reads;
 
-    /**
-     * @param unlock may be run more than once, and by any thread
-     * @param reads what the commit's earlier builds have read
-     */
-    public CriticalSection(Runnable unlock, KeptReads reads) {
-        this.unlock = unlock;
+    /** A build's hold on its locks. Any thread may call it, and more than once. */
+    public interface Hold {
+        /** Gives the locks up, though not at once if the commit would otherwise never land. */
+        void beforeWait();
+
+        void giveUp();
+    }
+
+    /** @param reads what the commit's earlier builds have read */
+    public CriticalSection(Hold hold, KeptReads reads) {
+        this.hold = hold;
         this.reads = reads;
     }
 
@@ -33,7 +38,14 @@ public final class CriticalSection {
     /** To be called before a wait, or before long work whose result is kept. Outside a section it does nothing. */
     public static void leave() {
         if (CURRENT.isBound()) {
-            CURRENT.get().unlock.run();
+            CURRENT.get().hold.beforeWait();
+        }
+    }
+
+    /** The same for a commit that has another way to make progress, and so never needs to keep the lock while it waits. */
+    public static void leaveAtOnce() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().hold.giveUp();
         }
     }
 

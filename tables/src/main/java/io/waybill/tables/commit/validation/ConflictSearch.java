@@ -34,24 +34,24 @@ final class ConflictSearch {
     private final Manifests manifests;
     private final List<Rule> rules;
     private final Rivals rivals;
-    private final boolean mayRead;
+    private final Runnable beforeRead;
     private final AtomicReference<@Nullable Refusal> conflict = new AtomicReference<>();
     private final AtomicReference<@Nullable Refusal> doubt = new AtomicReference<>();
 
-    /** @param mayRead false under the table's lock, where it throws {@link NotAtHand} rather than wait for storage */
+    /** @param beforeRead runs before each wait for storage, and may refuse it */
     ConflictSearch(
             Definition table,
             KnownDirectories own,
             Manifests manifests,
             List<Rule> rules,
             Rivals rivals,
-            boolean mayRead) {
+            Runnable beforeRead) {
         this.table = table;
         this.own = own;
         this.manifests = manifests;
         this.rules = rules;
         this.rivals = rivals;
-        this.mayRead = mayRead;
+        this.beforeRead = beforeRead;
     }
 
     /** The commit's refusal, or null if it may land on the head that has this list. */
@@ -86,7 +86,7 @@ final class ConflictSearch {
         Rival rival = remover.rival();
         List<Manifest> list = manifests.parents().listAtHand(rival.receipt());
         if (list == null) {
-            requireMayRead();
+            beforeRead.run();
             list = ManifestListReader.read(
                     remover.manifestList(), manifests.warehouse().read(remover.manifestList()));
         }
@@ -114,7 +114,7 @@ final class ConflictSearch {
         }
         AvroFile file = manifests.atHand(manifest);
         if (file == null) {
-            requireMayRead();
+            beforeRead.run();
             file = manifests.fetch(manifest.path());
         }
         DecodedFile.forEach(
@@ -143,12 +143,6 @@ final class ConflictSearch {
             } else {
                 doubt.set(Doubt.of(found));
             }
-        }
-    }
-
-    private void requireMayRead() {
-        if (!mayRead) {
-            throw new NotAtHand();
         }
     }
 }

@@ -18,7 +18,7 @@ final class Doubt {
     static <T> T unlessRead(Supplier<T> work) {
         try {
             return work.get();
-        } catch (NotAtHand | StorageException | Invariant.BrokenException e) {
+        } catch (StorageException | Invariant.BrokenException e) {
             throw e;
         } catch (Refusal e) {
             throw e.isLostRace() ? e : of(e.reason());

@@ -11,6 +11,7 @@ import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.delta.SentFiles;
 import io.waybill.tables.commit.delta.SentSnapshot;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
+import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The writer has validated up to the snapshot that it asserts, and has built on that one or on a descendant. The commit
  * passes only if every later snapshot up to the head has been searched. The bulk is searched before the table is locked.
- * Under the lock only the newest are left, and if their files are not in memory the commit is prepared again.
+ * Under the lock only the newest are left, and if their files are not in memory it gives up the lock to read them.
  */
 public final class Validation {
     /** An hour of a hot table. */
@@ -52,7 +53,7 @@ public final class Validation {
 
     private static final int MAX_RIVALS_UNDER_LOCK = 256;
 
-    /** After that its writer is told of a conflict, and so gets a turn. */
+    /** Of builds that had to wait. After that its writer is told of a conflict, and so gets a turn. */
     private static final int MAX_MISSES = 8;
 
     /** Of one column's statistics in a decoded file. The rest of the file takes about twice that. */
@@ -71,6 +72,7 @@ public final class Validation {
     private @Nullable Searched searched;
     private @Nullable Long passedId;
     private int misses;
+    private boolean buildHasMissed;
 
     private record Bound(Definition table, Once<List<Rule>> rules) {}
 
@@ -92,15 +94,13 @@ public final class Validation {
         if (headId == null || headId == assertedId) {
             return;
         }
-        Definition definition = likelyBase.definition();
-        if (bound == null || !bound.table.equals(definition)) {
-            bound = new Bound(definition, new Once<>(() -> rulesFor(definition)));
-        }
-        var _ = bound.rules.get();
-        List<Manifest> head =
-                Doubt.unlessRead(() -> Listed.manifestsOf(manifests.parents().get(table, headId)));
-        search(likelyBase, headId, head);
-        List<Manifest> wanted = snapshot.toRewrite(table, head, misses > 0);
+        var _ = rulesOn(likelyBase.definition(), () -> {});
+        List<Manifest> head = listOf(table, headId);
+        search(likelyBase, headId, () -> {});
+        fetch(snapshot.toRewrite(table, head, misses > 0));
+    }
+
+    private void fetch(List<Manifest> wanted) {
         List<AvroFile> files =
                 Doubt.unlessRead(() -> manifests.warehouse().parallel().map(wanted, it -> {
                     AvroFile known = toRewrite.getOrDefault(it, manifests.atHand(it));
@@ -111,19 +111,16 @@ public final class Validation {
         }
     }
 
-    /** Refuses the commit unless it may pass all that follows the asserted snapshot. It waits for no storage. */
+    /** Refuses the commit unless it may pass all that follows the asserted snapshot. */
     public void require(Draft draft) {
         passedId = null;
         long headId = requireNonNull(draft.headOf(branch));
-        try {
-            search(draft, headId, null);
-        } catch (NotAtHand _) {
-            throw missed();
-        }
+        buildHasMissed = false;
+        search(draft, headId, this::miss);
         passedId = headId;
     }
 
-    /** What the rebase onto the head that has just passed reads its manifests through. It waits for no storage. */
+    /** What the rebase onto the head that has just passed reads its manifests through. */
     public ManifestRebaser.Opener openerOn(@Nullable Long headId) {
         Invariant.check(
                 headId != null && headId.equals(passedId), "A commit would move past snapshots that were not checked");
@@ -131,23 +128,38 @@ public final class Validation {
     }
 
     private List<AvroFile> open(List<Manifest> suspects) {
-        List<AvroFile> files = new ArrayList<>();
-        for (Manifest manifest : suspects) {
-            AvroFile file = toRewrite.getOrDefault(manifest, manifests.atHand(manifest));
-            if (file == null) {
-                throw missed();
-            }
-            files.add(file);
+        suspects.forEach(it -> toRewrite.computeIfAbsent(it, manifests::atHand));
+        if (!toRewrite.keySet().containsAll(suspects)) {
+            miss();
+            fetch(suspects);
         }
-        return files;
+        return suspects.stream().map(toRewrite::get).toList();
     }
 
-    private RuntimeException missed() {
-        return ++misses <= MAX_MISSES ? new NotAtHand() : Doubt.of("other commits keep rewriting the manifests");
+    /** Something that a build needs is not in memory. A conflict is always a safe answer, so it never keeps the lock. */
+    private synchronized void miss() {
+        misses += buildHasMissed ? 0 : 1;
+        buildHasMissed = true;
+        if (misses > MAX_MISSES) {
+            throw Doubt.of("other commits keep rewriting the manifests");
+        }
+        CriticalSection.leaveAtOnce();
     }
 
-    /** @param fetched the head's list, or null under the lock, where nothing may be read */
-    private void search(Draft draft, long headId, @Nullable List<Manifest> fetched) {
+    private List<Rule> rulesOn(Definition table, Runnable beforeRead) {
+        if (bound == null || !bound.table.equals(table)) {
+            beforeRead.run();
+            bound = new Bound(table, new Once<>(() -> rulesFor(table)));
+        }
+        return bound.rules.get();
+    }
+
+    private List<Manifest> listOf(Lineage table, long snapshotId) {
+        return Doubt.unlessRead(() -> Listed.manifestsOf(manifests.parents().get(table, snapshotId)));
+    }
+
+    /** @param beforeRead runs before a wait for storage or a long search, and may refuse it */
+    private void search(Draft draft, long headId, Runnable beforeRead) {
         Lineage table = draft.lineage();
         Lineage.Landed asserted = table.landed(assertedId);
         Lineage.Landed parent = table.landed(requireNonNull(snapshot.sent().parentId()));
@@ -158,27 +170,24 @@ public final class Validation {
                 || !table.isAncestor(parent, headId)) {
             throw Doubt.of("snapshot %d does not lead through the commit's parent to %d".formatted(assertedId, headId));
         }
-        if (bound == null || !bound.table.equals(draft.definition())) {
-            throw new NotAtHand();
-        }
-        List<Rule> rules = bound.rules.get();
+        List<Rule> rules = rulesOn(draft.definition(), beforeRead);
         if (rules.isEmpty()) {
             return;
         }
         Receipt head = requireNonNull(table.landed(headId)).receipt();
-        boolean mayRead = fetched != null;
-        List<Manifest> list = fetched != null ? fetched : manifests.parents().listAtHand(head);
-        if (list == null) {
-            throw new NotAtHand();
+        List<Manifest> atHand = manifests.parents().listAtHand(head);
+        if (atHand == null) {
+            beforeRead.run();
         }
+        List<Manifest> list = atHand != null ? atHand : listOf(table, headId);
         Supplier<Searched> work = () -> {
-            Rivals rivals = rivalsUpTo(headId, table, parent, mayRead);
+            Rivals rivals = rivalsUpTo(headId, table, parent, beforeRead);
             if (rivals == null) {
                 return new Searched(head, requireNonNull(searched).refusal);
             }
             KnownDirectories own = KnownDirectories.before(draft);
             return new Searched(
-                    head, new ConflictSearch(draft.definition(), own, manifests, rules, rivals, mayRead).run(list));
+                    head, new ConflictSearch(draft.definition(), own, manifests, rules, rivals, beforeRead).run(list));
         };
         try {
             // A long history may not fit beside the request's own files, and is garbage once it has been searched.
@@ -192,7 +201,7 @@ public final class Validation {
     }
 
     /** Those that have not been searched yet. Null if an earlier search has refused the commit for one of the others. */
-    private @Nullable Rivals rivalsUpTo(long headId, Lineage table, Lineage.Landed parent, boolean mayRead) {
+    private @Nullable Rivals rivalsUpTo(long headId, Lineage table, Lineage.Landed parent, Runnable beforeRead) {
         Rivals rivals = new Rivals();
         Long id = headId;
         while (!Objects.equals(id, assertedId)) {
@@ -208,8 +217,8 @@ public final class Validation {
                 throw Doubt.of("the history since snapshot " + assertedId + " cannot be read");
             }
             rivals.add(landed, rival, landed.serial() > parent.serial());
-            if (!mayRead && rivals.size() > MAX_RIVALS_UNDER_LOCK) {
-                throw new NotAtHand();
+            if (rivals.size() == MAX_RIVALS_UNDER_LOCK) {
+                beforeRead.run();
             }
             if (rivals.size() > MAX_RIVALS || rivals.removers().size() > MAX_REMOVERS) {
                 throw Doubt.of("too much has landed since snapshot " + assertedId);
