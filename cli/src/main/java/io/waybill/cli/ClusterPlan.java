@@ -138,7 +138,7 @@ public final class ClusterPlan {
         List<String> options = new ArrayList<>(List.of(
                 "-Xmx" + heapMegabytes() + "m",
                 "-Djdk.virtualThreadScheduler.parallelism=" + coresEach(),
-                "-XX:CICompilerCount=" + Math.max(2, coresEach() / 2),
+                "-XX:CICompilerCount=" + coresEach(),
                 "-XX:ParallelGCThreads=" + coresEach() * 3 / 2));
         options.addAll(jvmOptions);
         List<String> arguments = new ArrayList<>(nodeArguments);
