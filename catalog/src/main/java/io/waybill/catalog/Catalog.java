@@ -189,8 +189,21 @@ public final class Catalog {
 
     /** Does this node's share of a chore. Call it about every half minute. */
     public void sweep(Chore chore, Predicate<TableIdentifier> owns) {
+        inBackground(() ->
+                janitor.sweep(chore, table -> borrower.holds(table) || (owns.test(table) && !lender.hasLent(table))));
+    }
+
+    /** Prepares this node to take tables over from others. Call it about every half minute. */
+    public void standBy(Predicate<TableIdentifier> isNextOwner) {
+        inBackground(() -> memory.run(() -> {
+            pipeline.standby().warm(isNextOwner);
+            return true;
+        }));
+    }
+
+    private static void inBackground(Runnable sweep) {
         try {
-            janitor.sweep(chore, table -> borrower.holds(table) || (owns.test(table) && !lender.hasLent(table)));
+            sweep.run();
         } catch (UnavailableException e) {
             LOG.debug("The sweep stopped early", e);
         } catch (RuntimeException e) {

@@ -52,6 +52,55 @@ class ColdTableTest {
     }
 
     @Test
+    void aNodeThatHasStoodByReadsOnlyWhatCameSince() {
+        cold.standBy(_ -> true);
+        long newest = catalog.append("t");
+        rowsScanned.set(0);
+
+        assertThat(load().snapshots()).hasSize(SNAPSHOTS + 1).last().returns(newest, Snapshot::snapshotId);
+        assertThat(rowsScanned).hasValueLessThan(10);
+    }
+
+    @Test
+    void aNodeThatHasStoodByShowsNoSnapshotThatExpiredSince() {
+        cold.standBy(_ -> true);
+        expire(ids.get(5));
+
+        assertThat(load().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .hasSize(SNAPSHOTS - 1)
+                .doesNotContain(ids.get(5));
+    }
+
+    @Test
+    void standingByReadsATableAgainOnlyOnceItIsFarBehind() {
+        WatchedNode standby = new WatchedNode(catalog);
+        standby.node.standBy(_ -> true);
+        standby.readings.set(0);
+
+        catalog.append("t");
+        standby.node.standBy(_ -> true);
+        assertThat(standby.readings).hasValue(0);
+
+        LongStream.range(0, 64).forEach(_ -> catalog.append("t"));
+        standby.node.standBy(_ -> true);
+        assertThat(standby.readings).hasValue(1);
+    }
+
+    @Test
+    void standingByReadsNoTableThatWouldGoElsewhereOrHasNoRoom() {
+        catalog.create("u", Map.of());
+        WatchedNode small = new WatchedNode(catalog, new Settings(List.of(catalog.warehouse), true, 8 << 10, 1000));
+
+        small.node.standBy(_ -> false);
+        assertThat(small.readings).hasValue(0);
+
+        List.of("v", "w").forEach(name -> catalog.create(name, Map.of()));
+        small.node.standBy(table -> !table.name().equals("t"));
+        assertThat(small.readings).hasValue(1);
+    }
+
+    @Test
     void aClientThatIsALittleBehindCostsAFewRows() {
         String token = TestCatalog.json(catalog.get(catalog.owner, Operation.LOAD_CHANGES, "t", Map.of()))
                 .get("token")

@@ -221,6 +221,7 @@ public final class Node implements AutoCloseable {
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
         Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
+        repeat(SWEEP_PAUSE, () -> catalog.standBy(liveness::isNextOwner));
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
 

@@ -86,6 +86,11 @@ final class Lane {
         return committed;
     }
 
+    /** The committed version in memory, or 0. */
+    synchronized long cachedVersion() {
+        return committed == null ? 0 : committed.head().version();
+    }
+
     synchronized Tip tip() {
         // A refusal's table does not count: if it is out of date, refusals would hand it on to each other for ever.
         List<Overlay.Edits> edits = new ArrayList<>(undecided.size());

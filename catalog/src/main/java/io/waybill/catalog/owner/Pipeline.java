@@ -77,6 +77,10 @@ public final class Pipeline {
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }
 
+    public Standby standby() {
+        return new Standby(ledger, lanes, platform);
+    }
+
     public Censuses censuses() {
         return censuses;
     }

@@ -8,6 +8,7 @@ import io.waybill.protocol.Ownership;
 import io.waybill.server.routing.FailureDetector.State;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -99,6 +100,14 @@ public final class Liveness implements AutoCloseable {
     public boolean owns(TableIdentifier table) {
         Set<String> nodes = live;
         return !nodes.isEmpty() && Ownership.ownerOf(table, nodes, this::weight).equals(self);
+    }
+
+    /** Whether a table is another node's, and would come to this one if that node failed. */
+    public boolean isNextOwner(TableIdentifier table) {
+        Set<String> nodes = new HashSet<>(live);
+        return nodes.size() > 1
+                && nodes.remove(Ownership.ownerOf(table, nodes, this::weight))
+                && Ownership.ownerOf(table, nodes, this::weight).equals(self);
     }
 
     public boolean isServing() {

@@ -1,0 +1,92 @@
+package io.waybill.catalog.owner;
+
+import com.google.common.collect.Lists;
+import io.waybill.catalog.Platform;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Head;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.Superseded;
+import io.waybill.tables.state.TableState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads into the cache the lately changed tables that would come to this node if their owner failed. The server runs it in
+ * the background. A takeover then reads only what has been added since, just when cores are shortest.
+ *
+ * <p>It takes at most a third of a core, and only cache that the node's own tables leave free.
+ */
+public final class Standby {
+    /** Catching up on a few versions costs about as much as on one, so that is left to the takeover. */
+    private static final int VERSIONS_BEHIND = 64;
+
+    /** A longer history is read only if somebody asks for it, as on its owner. */
+    private static final int MAX_SNAPSHOTS = 2000;
+
+    private static final int TABLES_BETWEEN_PAUSES = 8;
+
+    private final Ledger ledger;
+    private final Lanes lanes;
+    private final Platform platform;
+
+    Standby(Ledger ledger, Lanes lanes, Platform platform) {
+        this.ledger = ledger;
+        this.lanes = lanes;
+        this.platform = platform;
+    }
+
+    public void warm(Predicate<TableIdentifier> isNextOwner) {
+        Map<Long, Long> cached = lanes.versions();
+        List<Long> due = new ArrayList<>();
+        Changed.forEach(ledger.rows(), table -> {
+            if (isNextOwner.test(table.name())) {
+                due.add(table.tableId());
+            }
+        });
+        long spareBytes = lanes.spareBytes();
+        for (List<Long> some : Lists.partition(due, TABLES_BETWEEN_PAUSES)) {
+            platform.giveWay();
+            long beganNanos = platform.nanoTime();
+            for (long tableId : some) {
+                if (spareBytes <= 0) {
+                    return;
+                }
+                if (isFarBehind(tableId, cached.get(tableId))) {
+                    spareBytes -= read(tableId);
+                }
+            }
+            platform.after(Duration.ofNanos(2 * (platform.nanoTime() - beganNanos)))
+                    .join();
+        }
+    }
+
+    private boolean isFarBehind(long tableId, @Nullable Long cachedVersion) {
+        Head head = Head.read(ledger.rows(), tableId);
+        return head != null && (cachedVersion == null || head.version() - cachedVersion >= VERSIONS_BEHIND);
+    }
+
+    /** Returns the memory that the table takes. */
+    private long read(long tableId) {
+        Lane lane = lanes.of(tableId);
+        try {
+            var _ = Reservation.apart(() -> {
+                TableState table = lane.committed();
+                if (table != null && table.list(ListKind.SNAPSHOTS).size() <= MAX_SNAPSHOTS) {
+                    table.readHistory();
+                }
+                return true;
+            });
+        } catch (Refusal | Superseded | NoRoom _) {
+            // It stays cold, and its owner reports whatever is wrong with it.
+        }
+        return lane.weight();
+    }
+}
