@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.tables.files.CriticalSection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -23,6 +24,9 @@ final class UnreadHistory {
 
     /** A page then fits in one stored block, and so is not compressed. */
     private static final int PAGE_BYTES = 48 << 10;
+
+    /** Reading more entries takes as long as a trip to storage, and the table's appends do not need them. */
+    private static final int MAX_READ_UNDER_LOCK = 5000;
 
     private final Ledger ledger;
     private final long tableId;
@@ -88,6 +92,9 @@ final class UnreadHistory {
 
     List<Chunk> chunks() {
         if (chunks == null) {
+            if (stored > MAX_READ_UNDER_LOCK) {
+                CriticalSection.leave();
+            }
             read();
             // Without the lock, which is taken under the cache's.
             onRead.run();
