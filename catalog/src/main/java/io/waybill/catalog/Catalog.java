@@ -195,10 +195,7 @@ public final class Catalog {
 
     /** Prepares this node to take tables over from others. Call it about every half minute. */
     public void standBy(Predicate<TableIdentifier> isNextOwner) {
-        inBackground(() -> memory.run(() -> {
-            pipeline.standby().warm(isNextOwner);
-            return true;
-        }));
+        inBackground(() -> pipeline.standby(memory).warm(isNextOwner));
     }
 
     private static void inBackground(Runnable sweep) {

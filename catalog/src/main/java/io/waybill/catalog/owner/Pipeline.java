@@ -26,6 +26,7 @@ import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
@@ -77,8 +78,8 @@ public final class Pipeline {
         this.censuses = new Censuses(ledger, manifests, platform, this::preview);
     }
 
-    public Standby standby() {
-        return new Standby(ledger, lanes, platform);
+    public Standby standby(WorkingMemory memory) {
+        return new Standby(ledger, lanes, memory, platform);
     }
 
     public Censuses censuses() {

@@ -5,7 +5,7 @@ import io.waybill.catalog.Platform;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.NoRoom;
-import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Superseded;
@@ -35,9 +35,11 @@ public final class Standby {
 
     private final Ledger ledger;
     private final Lanes lanes;
+    private final WorkingMemory memory;
     private final Platform platform;
 
-    Standby(Ledger ledger, Lanes lanes, Platform platform) {
+    Standby(Ledger ledger, Lanes lanes, WorkingMemory memory, Platform platform) {
+        this.memory = memory;
         this.ledger = ledger;
         this.lanes = lanes;
         this.platform = platform;
@@ -77,7 +79,7 @@ public final class Standby {
     private long read(long tableId) {
         Lane lane = lanes.of(tableId);
         try {
-            var _ = Reservation.apart(() -> {
+            var _ = memory.run(() -> {
                 TableState table = lane.committed();
                 if (table != null && table.list(ListKind.SNAPSHOTS).size() <= MAX_SNAPSHOTS) {
                     table.readHistory();
