@@ -11,6 +11,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.owner.Stages;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -47,6 +48,8 @@ public final class Admission {
     private static final long SECOND = 1_000_000_000;
     private static final long SWEEP_PAUSE = SECOND / 40;
     private static final long LONGEST_AWAY = 8 * SECOND;
+    private static final Comparator<Waiter> OLDEST_FIRST =
+            comparingLong(Waiter::firstNumber).thenComparingLong(Waiter::number);
     private static final Reply REFUSAL =
             Reply.error(Problem.OVERLOADED, "The node has more work than it can do; nothing was changed");
 
@@ -64,11 +67,11 @@ public final class Admission {
 
     // The line has no lock, or an event loop could wait for it behind a virtual thread that has no core. Whoever
     // removes
-    // a reply from the first set answers for it, and the others are indexes, which may hold it a little longer.
-    private final Set<CompletableFuture<Reply>> waiting = ConcurrentHashMap.newKeySet();
+    // a number from the first set answers for it, and the others are indexes, which may hold it a little longer.
+    private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
     private final NavigableSet<Waiter> byRank =
-            new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparingLong(Waiter::number));
-    private final NavigableSet<Waiter> byAge = new ConcurrentSkipListSet<>(comparingLong(Waiter::number));
+            new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparing(OLDEST_FIRST));
+    private final NavigableSet<Waiter> byAge = new ConcurrentSkipListSet<>(OLDEST_FIRST);
 
     private final AtomicLong arrivals = new AtomicLong();
     private final AtomicLong turns = new AtomicLong();
@@ -86,6 +89,7 @@ public final class Admission {
             Habits habits,
             double rank,
             long number,
+            long firstNumber,
             long since,
             Stages stages,
             CompletableFuture<Reply> reply) {}
@@ -110,13 +114,14 @@ public final class Admission {
         Habits habits = clients.get(Habits.clientOf(request.caller()));
         double reads = habits.count(request.operation().mutates(), now);
         double rank = finishesAnOperation(request) ? FINISHES : reads;
-        long number = Objects.requireNonNullElseGet(turnedAway.remove(identityOf(request)), arrivals::incrementAndGet);
-        Waiter waiter =
-                new Waiter(request, habits, rank, number, now, new Stages(System::nanoTime), new CompletableFuture<>());
+        long number = arrivals.incrementAndGet();
+        long first = Objects.requireNonNullElse(turnedAway.remove(identityOf(request)), number);
+        Waiter waiter = new Waiter(
+                request, habits, rank, number, first, now, new Stages(System::nanoTime), new CompletableFuture<>());
         if (request.operation() == Operation.BORROW || (waiting.isEmpty() && hasRoom())) {
             start(waiter);
         } else {
-            waiting.add(waiter.reply);
+            waiting.add(waiter.number);
             byAge.add(waiter);
             byRank.add(waiter);
             startNext();
@@ -148,11 +153,10 @@ public final class Admission {
         return starting.get() < cores.count() && cores.runnable() < MAX_RUNNABLE_PER_CORE * cores.count();
     }
 
-    @SuppressWarnings("UndefinedEquals") // A CompletableFuture equals only itself.
     private boolean take(Waiter waiter) {
         byRank.remove(waiter);
         byAge.remove(waiter);
-        return waiting.remove(waiter.reply);
+        return waiting.remove(waiter.number);
     }
 
     private void startNext() {
@@ -202,7 +206,8 @@ public final class Admission {
             if (now - it.since >= patience) {
                 refuse(it, now);
             } else if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
-                byRank.add(new Waiter(it.request, it.habits, REPLAY, it.number, it.since, it.stages, it.reply));
+                byRank.add(new Waiter(
+                        it.request, it.habits, REPLAY, it.number, it.firstNumber, it.since, it.stages, it.reply));
             }
         }
         delayNanos = longest;
@@ -225,7 +230,7 @@ public final class Admission {
     }
 
     private void turnAway(Waiter waiter, long seconds) {
-        turnedAway.put(identityOf(waiter.request), waiter.number);
+        turnedAway.put(identityOf(waiter.request), waiter.firstNumber);
         waiter.reply.complete(REFUSAL.with("Retry-After", seconds));
     }
 }

@@ -117,6 +117,18 @@ class AdmissionTest {
     }
 
     @Test
+    void aHangUpThatIsHeardAfterTheRetryHasArrivedDoesNotLoseTheRetry() {
+        Request first = request(APPEND, "writer");
+        var _ = admission.enter(first);
+        pass(4100);
+        var _ = send(APPEND, "writer");
+
+        first.abandoned().complete(null);
+
+        assertThat(servedOnceFree()).containsExactly("writer");
+    }
+
+    @Test
     void aReplayAndALoanAreServedEvenIfTheCoreStaysTaken() {
         var _ = send(APPEND, "replay");
         var _ = send(BORROW, "loan");
