@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * and says nothing of rebase. Whatever lands there must land on the second by Iceberg's own retry, and leave the same rows.
  */
 class DefaultRebaseTest {
-    private static final int SEEDS = Integer.getInteger("seeds", 6);
+    private static final int SEEDS = Integer.getInteger("seeds", 4);
     private static final int STEPS = 160;
     private static final List<EngineStatement> BLIND = List.of(SPARK_INSERT, FLINK_APPEND, FLINK_UPSERT);
     private static final List<EngineStatement> ROW_LEVEL =

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.ReplacePartitions;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -56,6 +57,10 @@ final class OwnersValidation {
         validateFrom(headId);
     }
 
+    synchronized boolean hasSkipped() {
+        return skippedFrom != null;
+    }
+
     /** Has the builder validate all history again from now on. */
     synchronized void endTry() {
         hasTried = true;
@@ -99,6 +104,8 @@ final class OwnersValidation {
             delta.validateFromSnapshot(snapshotId);
         } else if (update instanceof OverwriteFiles overwrite) {
             overwrite.validateFromSnapshot(snapshotId);
+        } else if (update instanceof RewriteFiles rewrite) {
+            rewrite.validateFromSnapshot(snapshotId);
         } else {
             ((ReplacePartitions) update).validateFromSnapshot(snapshotId);
         }

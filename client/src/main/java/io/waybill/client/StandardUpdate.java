@@ -107,6 +107,12 @@ final class StandardUpdate implements Intercepted.Interceptor {
 
     /** The header of a commit with checks says "false", since that is all that a node of an earlier release goes by. */
     private Call withTerms(Call call, TableMetadata base) {
-        return requireNonNull(validation).describe(call, base).rebasing(rebase);
+        OwnersValidation byOwner = requireNonNull(validation);
+        // A compaction that Iceberg has validated needs no checks, and any release rebases it without them.
+        if (rebase && !byOwner.hasSkipped()) {
+            byOwner.endTry();
+            return call.rebasing(true);
+        }
+        return byOwner.describe(call, base).rebasing(false);
     }
 }

@@ -19,6 +19,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.ReplacePartitions;
+import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -35,10 +36,16 @@ final class UpdateChecks {
     private static final int MOST_CHARACTERS = 4 << 20;
 
     private static final Map<Class<?>, Kind> KINDS = Map.of(
-            RowDelta.class, Kind.ROW_DELTA,
-            OverwriteFiles.class, Kind.OVERWRITE,
-            ReplacePartitions.class, Kind.REPLACE_PARTITIONS,
-            DeleteFiles.class, Kind.DELETE);
+            RowDelta.class,
+            Kind.ROW_DELTA,
+            OverwriteFiles.class,
+            Kind.OVERWRITE,
+            ReplacePartitions.class,
+            Kind.REPLACE_PARTITIONS,
+            DeleteFiles.class,
+            Kind.DELETE,
+            RewriteFiles.class,
+            Kind.REWRITE);
 
     private final Set<Option> options = EnumSet.noneOf(Option.class);
     private final Set<String> removed = new HashSet<>();
@@ -52,6 +59,9 @@ final class UpdateChecks {
 
     UpdateChecks(Class<?> type) {
         kind = KINDS.get(type);
+        if (kind == Kind.REWRITE) {
+            options.add(Option.NO_CONFLICTING_DELETES);
+        }
     }
 
     /** Learns from a call that Iceberg's builder has yet to see, and replaces any argument that it uses up. */
@@ -81,8 +91,12 @@ final class UpdateChecks {
             case "validateNoConflictingDeletes", "validateNoConflictingDeleteFiles" ->
                 options.add(Option.NO_CONFLICTING_DELETES);
             case "validateDeletedFiles" -> options.add(Option.DELETED_FILES);
+            // Equality deletes still reach new files that keep an old sequence number.
+            case "dataSequenceNumber" -> options.remove(Option.NO_CONFLICTING_DELETES);
+            // A rewrite of delete files reads no history, and so gains nothing.
+            case "addFile" -> kind = arguments[0] instanceof DataFile ? kind : null;
             // The snapshot or the request's assertion shows these.
-            case "addFile", "addRows", "addDeletes", "removeDeletes", "set", "toBranch", "validateFromSnapshot" -> {}
+            case "addRows", "addDeletes", "removeDeletes", "set", "toBranch", "validateFromSnapshot" -> {}
             // The builder checks these on its own parent, and the catalog moves no snapshot that would come out
             // otherwise.
             case "validateFilesExist", "validateAppendOnly", "validateAddedFilesMatchOverwriteFilter" -> {}
@@ -104,7 +118,8 @@ final class UpdateChecks {
         if (!caseSensitive) {
             json.put(Checks.CASE_SENSITIVE, false);
         }
-        if (!removed.isEmpty()) {
+        // A rewrite fails by itself if one of its files is missing.
+        if (!removed.isEmpty() && kind != Kind.REWRITE) {
             json.put(Checks.REMOVED_DATA_FILE_COUNT, removed.size());
         }
         options.forEach(option -> json.withArray(Checks.VALIDATE).add(Checks.nameOf(option)));

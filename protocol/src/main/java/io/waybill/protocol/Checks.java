@@ -27,7 +27,9 @@ public final class Checks {
         ROW_DELTA,
         OVERWRITE,
         REPLACE_PARTITIONS,
-        DELETE
+        DELETE,
+        /** A compaction of data files. It minds new equality deletes only with {@link Option#NO_CONFLICTING_DELETES}. */
+        REWRITE
     }
 
     /** The options of those updates. */

@@ -1,5 +1,6 @@
 package io.waybill.harness.differential;
 
+import com.google.common.collect.Streams;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.cli.LocalCluster;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Our client commits an update with drawn checks. Rivals land before it is built, and more while its request is held.
@@ -75,21 +76,21 @@ class ValidatedRacesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void theOwnerGivesTheVerdictsAndRowsOfIcebergsRetry(int format) {
+    @CsvSource({"1, CHECKED", "2, CHECKED", "3, CHECKED", "2, COMPACT", "3, COMPACT"})
+    void theOwnerGivesTheVerdictsAndRowsOfIcebergsRetry(int format, Kind subject) {
         Map<End, Integer> ends = new ConcurrentHashMap<>();
         long first = Long.getLong("differential.first", 0);
         LongStream.range(first, first + Long.getLong("differential.seeds", 4))
                 .parallel()
                 .forEach(seed -> {
                     try (Races races = new Races(seed, format, ends)) {
-                        races.run();
+                        races.run(subject);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
                 });
 
-        System.out.printf("Format %d: %s%n", format, ends);
+        System.out.printf("Format %d, %s: %s%n", format, subject, ends);
         assertThat(ends).containsKeys(End.LANDED_AT_ONCE, End.REFUSED_BY_THE_OWNER);
     }
 
@@ -125,11 +126,11 @@ class ValidatedRacesTest {
             }
         }
 
-        void run() {
+        void run(Kind subject) {
             try {
                 commitOnBoth(order(Kind.APPEND));
                 for (int i = 0; i < RACES && !libraryCrashed; i++) {
-                    race();
+                    race(subject);
                 }
             } catch (RuntimeException | AssertionError e) {
                 throw new AssertionError(String.join("\n", story) + "\n" + e, e);
@@ -143,10 +144,11 @@ class ValidatedRacesTest {
             rival.close();
         }
 
-        private void race() {
-            Order order = order(Kind.CHECKED);
+        private void race(Kind subject) {
+            Order order = order(subject);
             Supplier<RuntimeException> actual = onWaybill(writer, order);
             Supplier<RuntimeException> expected = onReference(order);
+            List<String> dataFiles = dataFileNames();
             rivals(3).forEach(this::commitOnBoth);
             List<Order> late = rivals(4);
             Map<Order, RuntimeException> overtook = new LinkedHashMap<>();
@@ -168,6 +170,10 @@ class ValidatedRacesTest {
             // Iceberg sends nothing if it finds a conflict among the earlier rivals.
             reference.beforeNextCommit(() -> {}, false);
             sameRivals.run();
+            // A compaction's retry demands the obsolete delete files that its first try happened to drop, and which
+            // those are depends on how the manifests were merged.
+            libraryCrashed |= subject == Kind.COMPACT
+                    && missesOnlyDeletes(failure, dataFiles) != missesOnlyDeletes(expectedFailure, dataFiles);
             compare(order, failure, expectedFailure);
             if (libraryCrashed) {
                 return;
@@ -179,6 +185,18 @@ class ValidatedRacesTest {
             assertThat(audit.missingFiles(table)).as("live files that are gone").isEmpty();
             assertThat(audit.rows(table)).isEqualTo(referenceAudit.rows(reference.at(reference.latest())));
             assertThat(audit.hasSeenRowIdTwice).as("a row id is given twice").isFalse();
+        }
+
+        private List<String> dataFileNames() {
+            return Streams.stream(reference.at(reference.latest()).newScan().planFiles())
+                    .map(task -> Path.of(task.file().location()).getFileName().toString())
+                    .toList();
+        }
+
+        private static boolean missesOnlyDeletes(RuntimeException failure, List<String> dataFiles) {
+            return failure instanceof ValidationException
+                    && failure.getMessage().startsWith("Missing required files")
+                    && dataFiles.stream().noneMatch(failure.getMessage()::contains);
         }
 
         private static End endOf(boolean landedAtOnce, RuntimeException failure) {

@@ -6,6 +6,7 @@ import io.waybill.harness.bench.log.Event.Result;
 import io.waybill.harness.bench.workload.Arrival;
 import io.waybill.harness.bench.workload.Operation;
 import io.waybill.harness.bench.workload.Workload;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
@@ -34,7 +35,8 @@ final class Refusals {
             if (refused.event().result() == Result.REFUSED) {
                 Deed cause = commits.stream()
                         .filter(other -> overlaps(other, refused) && causes(other, refused))
-                        .findFirst()
+                        // An expiry only may have been the cause, so a change to its files goes first.
+                        .min(Comparator.comparing(other -> other.operation() == Operation.EXPIRE))
                         .orElse(null);
                 String kind = Workload.spell(refused.operation()) + " after ";
                 if (cause != null) {

@@ -19,6 +19,7 @@ import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.util.ContentFileUtil;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ final class Rules {
                 overwrite(partitions, true);
                 nothingNewIn(partitions);
             }
+            case REWRITE -> noNewDeletesForRemovedFiles(read, checks.comparesRemovedFiles());
             case DELETE -> {}
         }
         if (byFilter != null) {
@@ -116,9 +118,16 @@ final class Rules {
                     DATA_REMOVED,
                     read,
                     "Found conflicting deleted files that can contain records matching " + brief(read)));
-        } else if (checks.comparesRemovedFiles() && !removedData.isEmpty()) {
+        } else if (checks.comparesRemovedFiles()) {
+            noNewDeletesForRemovedFiles(read, true);
+        }
+    }
+
+    private void noNewDeletesForRemovedFiles(FileFilter read, boolean mindsEqualityDeletes) {
+        if (!removedData.isEmpty()) {
             DeleteTargets targets = new DeleteTargets(table, removedData);
             rules.add(Rule.refusing(DELETES_ADDED, read, "Cannot commit, found new delete for replaced data file")
+                    .only(deletes -> mindsEqualityDeletes || deletes.content() != FileContent.EQUALITY_DELETES)
                     .only(deletes -> targets.areReachedBy((DeleteFile) deletes)));
         }
     }

@@ -83,9 +83,11 @@ public record SentChecks(
         return options.contains(option);
     }
 
-    /** Whether it is a copy-on-write update, whose new files hold the rows as they were and would undo a later delete. */
+    /** Whether it copies rows, so that its new files hold them as they were and would undo a later delete. */
     boolean comparesRemovedFiles() {
-        return kind == Kind.OVERWRITE && rowFilter == null && wants(Option.NO_CONFLICTING_DELETES);
+        return (kind == Kind.OVERWRITE || kind == Kind.REWRITE)
+                && rowFilter == null
+                && wants(Option.NO_CONFLICTING_DELETES);
     }
 
     /** Binds one of its two filters to the table's schema. */
@@ -99,7 +101,7 @@ public record SentChecks(
             case ROW_DELTA ->
                 Set.of(VALIDATE, CASE_SENSITIVE, CONFLICT_FILTER, REMOVED_DATA_FILE_COUNT, REFERENCED_DATA_FILES);
             case OVERWRITE -> Set.of(VALIDATE, CASE_SENSITIVE, CONFLICT_FILTER, REMOVED_DATA_FILE_COUNT, ROW_FILTER);
-            case REPLACE_PARTITIONS -> Set.of(VALIDATE);
+            case REPLACE_PARTITIONS, REWRITE -> Set.of(VALIDATE);
             case DELETE -> Set.of(CASE_SENSITIVE, REMOVED_DATA_FILE_COUNT, ROW_FILTER);
         };
     }
