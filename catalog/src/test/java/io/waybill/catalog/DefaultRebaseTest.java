@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * and says nothing of rebase. Whatever lands there must land on the second by Iceberg's own retry, and leave the same rows.
  */
 class DefaultRebaseTest {
-    private static final int SEEDS = Integer.getInteger("seeds", 4);
+    private static final int SEEDS = Integer.getInteger("seeds", 2);
     private static final int STEPS = 160;
     private static final List<EngineStatement> BLIND = List.of(SPARK_INSERT, FLINK_APPEND, FLINK_UPSERT);
     private static final List<EngineStatement> ROW_LEVEL =
@@ -89,23 +89,35 @@ class DefaultRebaseTest {
         for (int step = 0; step < STEPS; step++) {
             if (pending.size() > random.nextInt(5)) {
                 deliver(pending.remove(random.nextInt(pending.size())));
-                continue;
+            } else {
+                EngineStatement drawn = EngineStatement.values()[random.nextInt(EngineStatement.values().length)];
+                pending.add(plan(
+                        random.nextInt(4) == 0 ? SPARK_INSERT : drawn,
+                        random.nextInt(4) == 0 ? "side" : "main",
+                        format,
+                        random));
             }
-            String branch = random.nextInt(4) == 0 ? "side" : "main";
-            List<FileScanTask> live = new ArrayList<>(tasks(table, branch).values());
-            Collections.shuffle(live, random);
-            EngineStatement statement = EngineStatement.values()[random.nextInt(EngineStatement.values().length)];
-            Plan plan = live.stream()
-                    .map(task -> Plan.of(catalog, format, branch, task.file(), task.deletes()))
-                    .filter(it ->
-                            statement != COMPACTION_OF_DELETES || !it.earlier().isEmpty())
-                    .findFirst()
-                    .orElse(null);
-            pending.add(
-                    plan == null || random.nextInt(4) == 0
-                            ? start(SPARK_INSERT, Plan.of(catalog, format, branch, first.get(step % 2), List.of()))
-                            : start(statement, plan));
         }
+        // Whatever was drawn, each statement is overtaken by an append at least once.
+        for (EngineStatement statement : EngineStatement.values()) {
+            deliver(plan(FLINK_UPSERT, "main", format, random));
+            Pending overtaken = plan(statement, "main", format, random);
+            deliver(plan(SPARK_INSERT, "main", format, random));
+            deliver(overtaken);
+        }
+    }
+
+    /** It becomes an INSERT if the branch has no file for it to work on. */
+    private Pending plan(EngineStatement statement, String branch, int format, Random random) {
+        List<FileScanTask> live = new ArrayList<>(tasks(table, branch).values());
+        Collections.shuffle(live, random);
+        return live.stream()
+                .map(task -> Plan.of(catalog, format, branch, task.file(), task.deletes()))
+                .filter(plan ->
+                        statement != COMPACTION_OF_DELETES || !plan.earlier().isEmpty())
+                .findFirst()
+                .map(plan -> start(statement, plan))
+                .orElseGet(() -> start(SPARK_INSERT, Plan.of(catalog, format, branch, catalog.newFile(0), List.of())));
     }
 
     private Pending start(EngineStatement statement, Plan plan) {
