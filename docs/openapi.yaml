@@ -345,18 +345,18 @@ components:
         asserted one, and lands the commit on the head. A conflict is a 400 whose message begins with `Validation failed:`,
         and a doubt is a 409. A field that the kind does not take is a 400.
       properties:
-        kind: { enum: [row-delta, overwrite, replace-partitions, delete] }
+        kind: { enum: [row-delta, overwrite, replace-partitions, delete, rewrite] }
         validate:
           type: array
-          description: Not for a delete. `deleted-files` is a row delta's `validateDeletedFiles`.
+          description: Not for a delete. `deleted-files` is a row delta's `validateDeletedFiles`. A rewrite always minds new position deletes for its files, and with `no-conflicting-deletes` equality deletes too.
           items: { enum: [no-conflicting-data, no-conflicting-deletes, deleted-files] }
         conflict-filter: { description: "Iceberg's Expression for the rows that a row delta or an overwrite read. By default its row filter, or else all rows." }
         row-filter: { description: "Iceberg's Expression for the rows that an overwrite or a delete removes." }
-        case-sensitive: { type: boolean, default: true, description: How the filters name columns. Not for `replace-partitions`. }
+        case-sensitive: { type: boolean, default: true, description: How the filters name columns. Not for `replace-partitions` or `rewrite`. }
         removed-data-file-count:
           type: integer
           minimum: 0
-          description: How many data files the writer named for removal. Not with `row-filter`, nor for `replace-partitions`.
+          description: How many data files the writer named for removal. Not with `row-filter`, nor for `replace-partitions` or `rewrite`.
         referenced-data-files:
           type: array
           description: The data files that a row delta requires to exist.

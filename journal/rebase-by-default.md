@@ -67,3 +67,34 @@ the commits that did overtake this one. `RebaseConsentTest` applies what the mes
 `DefaultRebaseTest` stages 17 models of statements on two tables, and has Iceberg's real retry commit on the second whatever the catalog lands on the first.
 `RacingStatementsTest` does the same with the engines themselves, in 21 races. It confirmed the two results that look like bugs and are not: Spark's MERGE with only
 `WHEN NOT MATCHED`, and its full MERGE at snapshot isolation, each double a key on a strict table too.
+
+## Measured
+
+Three nodes and the generator on one machine that others shared, slow blobs, `--defaults`. Nobody gave up in any run, and no promise broke.
+
+`workloads/hot-defaults.json` landed 61.3 and 61.4 of 61.3 commits a second, with an append p99 of 572 and 567 ms.
+
+The mixed load has 24 stock writers that append, and 16 of ours that mostly delete rows, at 61 commits a second in all:
+
+| Run | Load average | Append p99, ms | Row delta p99, ms | Compactions landed, of those timed | Slowest, ms |
+| --- | --- | --- | --- | --- | --- |
+| First, with 10 s of rehearsal | 140 | 4,866 | 5,923 | 0 of 14 | |
+| Manifests read before the lock, on quiet cores | 27 | 566 | 734 | 1 of 14 | 3,729 |
+| The same, on shared cores | 35 | 561 | 746 | 1 of 14 | 3,645 |
+| Compactions send their checks | 35 | 594 | 765 | 4 of 14 | 868 |
+| The same, with another seed and five times the compactions | 50 | 541 | 760 | all but 77 of about 90 | 875 |
+
+The first run's tail is its first 28 s; after that each second's p99 was near 800 ms. The likely cause is cold JVMs on starved cores, so the second row does not show what
+reading before the lock gains, and that was not measured alone. In the second run the sample of real Iceberg clients, about 140 commits, had a p99 of 1,093 ms.
+
+Few compactions land because the load deletes rows in each partition every 2 s, and a compaction takes all its files 5 s ahead. In the last two runs the
+generator traced every refusal to a delete or a compaction of its own files.
+
+## Compactions through our client
+
+The guess was that compactions needed nothing, since they were rebased already. But before it sends one, Iceberg reads the list of every snapshot with
+deletes since its plan, one by one. A plan of 5 s took 3.6 s to commit, and that grows with the compaction. The first try now
+skips history and sends checks of the kind `rewrite`. Later tries send none: Iceberg has validated those, and the older rebase lands them on an owner of any release, at any number of files.
+
+`ValidatedRacesTest` found one difference in 16 seeds, on each format. Iceberg's retry failed with "Missing required files" where the owner landed the commit. The files were obsolete
+delete files, which its first try had dropped unasked and a rival had dropped too. No row depends on them, so the test ends a seed that meets this on one side only.

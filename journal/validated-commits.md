@@ -105,7 +105,7 @@ Partitions are read from what clients sent. It still never asks the cause of a 4
 
 ## Not done
 
-Transactions, and so Trino, stay strict. So does a Flink upsert that has a custom validator. Compactions keep their own, older rebase. The simulation sends no checks, though
+Transactions, and so Trino, stay strict. So does a Flink upsert that has a custom validator. Compactions got checks [later](rebase-by-default.md#compactions-through-our-client). The simulation sends no checks, though
 the fault tests' overwrites through our client do.
 
 ## A conflict on an old table was "cannot tell"

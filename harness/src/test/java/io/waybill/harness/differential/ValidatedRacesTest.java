@@ -1,8 +1,8 @@
 package io.waybill.harness.differential;
 
-import com.google.common.collect.Streams;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.differential.Job.Kind;
 import io.waybill.harness.differential.Job.Order;
