@@ -5,7 +5,7 @@
 | Showed | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | An overwrite or row delta that added files returned normally under the key or number of one that only removed some, and was not applied | A rebuild may leave out a removal, and nothing stated an addition | A step states that it adds rows, and a row delta that it adds any file | `OtherChangesTest.anOverwriteThatAddsFilesAfterOneThatOnlyRemoved` and the next three |
-| So did Python's `update_snapshot().overwrite()`, also one that removed another file | It stated only its kind | It states additions, and a removal alone matches only the very snapshot | `test_nor_is_an_overwrite_of_files_after_one_that_only_removed` |
+| So did Python's `update_snapshot().overwrite()`, also one that removed another file | It stated only its kind | It states additions, and a removal alone matches only the very snapshot | `test_an_overwrite_of_other_files_is_not_called_done` |
 | The rerun of an overwrite raised if its first run had created the table | A create transaction stated no steps, in either client | It does, and so does the table that Python's returns | `aRunThatCreatedItsTableKeepsItsSteps`, `test_the_rerun_of_a_run_that_created_its_table_is_done` and the next |
 | Against nodes of a9b2637, Python called any change under a landed number done | Those nodes compare no steps | After a repeat it looks up its key, as Java does. Without an intent there, only an append passes | `test_only_an_appends_repeat_is_taken_on_trust_from_a_node_that_compares_no_steps` |
 

@@ -84,6 +84,7 @@ class Gateway:
     uri: str = ""
     faults: list[Callable[[Callable[[], object]], int | None]] = field(default_factory=list)
     keys: list[str | None] = field(default_factory=list)
+    requests: list[str] = field(default_factory=list)
     dropped_headers: set[str] = field(default_factory=set)
 
 
@@ -100,6 +101,7 @@ def gateway(cluster: Cluster) -> Iterator[Gateway]:
                 kept = {name: value for name, value in self.headers.items() if name not in gateway.dropped_headers}
                 return requests.request(self.command, url, data=body, headers=kept, timeout=60)
 
+            gateway.requests.append(f"{self.command} {self.path.rsplit('/', 1)[1]}")
             if self.command == "POST":
                 gateway.keys.append(self.headers.get("Idempotency-Key"))
             headers = {}

@@ -212,7 +212,7 @@ def test_a_new_column_asserts_the_table_that_it_was_planned_on(cluster: Cluster,
             change.commit()
 
 
-def test_so_does_each_ref_of_a_transaction(cluster: Cluster, name: str) -> None:
+def test_each_ref_of_a_transaction_is_asserted_as_it_was_planned(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     table.append(rows(1))
     first = table.refs()["main"].snapshot_id
@@ -242,7 +242,7 @@ def test_another_change_under_a_landed_number_is_not_called_done(cluster: Cluste
     assert ids(table) == [1, 2]
 
 
-def test_nor_is_a_delete_of_other_rows_or_an_append_after_a_delete(cluster: Cluster, name: str) -> None:
+def test_another_delete_or_an_append_under_a_deletes_number_is_not_called_done(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     table.append(rows(1, 2))
     table.delete("id = 1", RUN)
@@ -318,7 +318,7 @@ def test_a_delete_by_predicate_of_other_files_is_not_called_done(cluster: Cluste
         delete(2)
 
 
-def test_nor_is_an_overwrite_of_files_after_one_that_only_removed(cluster: Cluster, name: str) -> None:
+def test_an_overwrite_of_other_files_is_not_called_done(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     files = {}
     for row in (1, 2, 3):
@@ -355,7 +355,7 @@ def test_the_rerun_of_a_run_that_created_its_table_is_done(cluster: Cluster, nam
     assert ids(table) == [1]
 
 
-def test_so_is_that_of_a_run_on_the_table_that_a_create_returned(cluster: Cluster, name: str) -> None:
+def test_the_rerun_of_a_run_on_the_table_that_a_create_returned_is_done(cluster: Cluster, name: str) -> None:
     catalog = ours(*cluster.uris)
     transaction = catalog.create_table_transaction(name, SCHEMA)
     transaction.append(rows(1))
@@ -417,7 +417,7 @@ def test_a_delete_asserts_the_version_that_it_read_though_its_table_object_moves
     assert ids(table) == [1, 3]
 
 
-def test_but_a_transaction_reads_no_version_before_its_first_step(cluster: Cluster, name: str) -> None:
+def test_a_transaction_reads_no_version_before_its_first_step(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     transaction = table.transaction()
     for row in (1, 3):
@@ -470,7 +470,7 @@ def test_a_run_keeps_its_number_on_a_branch_where_it_found_nothing(
 
 
 @pytest.mark.filterwarnings("ignore:Delete operation did not match")
-def test_but_does_not_bring_back_a_branch_that_it_removes(cluster: Cluster, name: str) -> None:
+def test_an_idle_run_does_not_bring_back_a_branch_that_it_removes(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     table.append(rows(1))
     table.manage_snapshots().create_branch(table.refs()["main"].snapshot_id, "work").commit()
@@ -483,7 +483,7 @@ def test_but_does_not_bring_back_a_branch_that_it_removes(cluster: Cluster, name
     assert "work" not in table.refs()
 
 
-@pytest.mark.parametrize("slow", ["load_table", "commit_table"])
+@pytest.mark.parametrize("slow", ["load_table", "commit_table", "_call_table"])
 def test_a_late_reply_does_not_take_a_table_object_back(
     cluster: Cluster, name: str, slow: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -491,8 +491,8 @@ def test_a_late_reply_does_not_take_a_table_object_back(
     table.append(rows(1))
     call = getattr(table.catalog, slow)
 
-    def overtaken(*arguments: object) -> object:
-        reply = call(*arguments)
+    def overtaken(*arguments: object, **options: object) -> object:
+        reply = call(*arguments, **options)
         monkeypatch.undo()
         table.append(rows(2))  # As another thread may.
         return reply
@@ -500,6 +500,9 @@ def test_a_late_reply_does_not_take_a_table_object_back(
     monkeypatch.setattr(table.catalog, slow, overtaken)
     if slow == "load_table":
         table.refresh()
+    elif slow == "commit_table":
+        with table.transaction() as transaction:
+            transaction.append(rows())
     else:
         table.append(rows())
     table.delete("id = 2")

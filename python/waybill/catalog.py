@@ -6,24 +6,34 @@ import copy
 import os
 import re
 import threading
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import replace
 from typing import TYPE_CHECKING, Any
 
-from pyiceberg.catalog.rest import RestCatalog, TableResponse
+from pyiceberg.catalog.rest import _RETRY_ARGS, Endpoints, RestCatalog, TableResponse
+from pyiceberg.catalog.rest.response import _handle_non_200_response
+from pyiceberg.exceptions import CommitFailedException, NoSuchTableError
 from pyiceberg.io import FileIO
+from pyiceberg.manifest import DataFile
+from pyiceberg.partitioning import PartitionSpec
+from pyiceberg.schema import Schema
 from pyiceberg.table import CommitTableResponse, CreateTableTransaction, StagedTable, Table, Transaction
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import MAIN_BRANCH
+from pyiceberg.table.snapshots import Snapshot
 from pyiceberg.table.update import AssertCreate, TableRequirement, TableUpdate
 from pyiceberg.table.update.schema import UpdateSchema
 from pyiceberg.table.update.snapshot import ManageSnapshots
-from pyiceberg.typedef import EMPTY_DICT
-from requests import Request, Session
+from pyiceberg.typedef import EMPTY_DICT, Identifier
+from requests import HTTPError, Request, Session
+from tenacity import retry
 
+from waybill import append
 from waybill.branches import asserting_refs, without_idle_rollback
-from waybill.resender import ForkSafeAdapter, Patience, Resender, rebasing
-from waybill.transaction import WaybillCreateTransaction, WaybillTransaction
+from waybill.resender import ForkSafeAdapter, Patience, Resender, rebasing, stating
+from waybill.transaction import STEPS, WRITER, WaybillCreateTransaction, WaybillTransaction
+from waybill.version import Version
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -35,7 +45,39 @@ if hasattr(os, "register_at_fork"):
 
 
 class WaybillTable(Table):
-    """A table whose plain appends do not conflict with other writers."""
+    """A table whose plain appends do not conflict with other writers, and cost the same at any length of history."""
+
+    def __init__(self, identifier: Identifier, metadata: TableMetadata, *arguments: Any, **options: Any) -> None:
+        self._version = Version(metadata, None)
+        super().__init__(identifier, metadata, *arguments, **options)
+
+    @property
+    def metadata(self) -> TableMetadata:
+        version = self._known()
+        if version.token is not None:
+            # A table that has been renamed or dropped has no history to give, and its refs can still be read.
+            with suppress(NoSuchTableError):
+                return self._complete(version, version.with_history(self._ask)).metadata
+        return version.metadata
+
+    @metadata.setter
+    def metadata(self, metadata: TableMetadata) -> None:
+        self._version = Version(metadata, self._version.location)
+
+    @property
+    def metadata_location(self) -> str:
+        """After an append, the file of whatever version is the latest when this is first read."""
+        version = self._known()
+        location = version.location
+        if location is None:
+            location = str(version.latest(self._ask, with_file=True).location)
+            self._complete(version, replace(version, location=location))
+        return location
+
+    @metadata_location.setter
+    def metadata_location(self, location: str) -> None:
+        # A staged table has none yet, and nobody to ask for one.
+        self._version = replace(self._version, location=location or "")
 
     @property
     def io(self) -> FileIO:
@@ -50,27 +92,63 @@ class WaybillTable(Table):
     def io(self, io: FileIO) -> None:
         self._io_by_pid = {os.getpid(): io}
 
+    # A loop of appends may well call these between them, and none needs the history.
+
+    def schema(self) -> Schema:
+        return self._known().metadata.schema()
+
+    def spec(self) -> PartitionSpec:
+        return self._known().metadata.spec()
+
+    def current_snapshot(self) -> Snapshot | None:
+        return self._known().metadata.current_snapshot()
+
     def refresh(self) -> Table:
-        with self._moving_on() as twin:
-            super(WaybillTable, twin).refresh()
-        self.io = twin.io
+        began = self._version
+        fresh = self.catalog.load_table(self.name())
+        self._check_uuid(began.metadata, fresh.metadata)
+        self._move(began, Version(fresh.metadata, fresh.metadata_location))
+        self.io = fresh.io
         return self
 
     def _do_commit(self, updates: tuple[TableUpdate, ...], requirements: tuple[TableRequirement, ...]) -> None:
-        with self._moving_on() as twin:
-            super(WaybillTable, twin)._do_commit(updates, requirements)
+        # A copy takes the reply, since another thread may bring this object further while that is on its way.
+        twin = copy.copy(self)
+        began = twin._version
+        super(WaybillTable, twin)._do_commit(updates, requirements)
+        self._move(began, twin._version)
 
-    @contextmanager
-    def _moving_on(self) -> Iterator[WaybillTable]:
-        """Gives a copy to take a reply, since another thread may bring this object further while that is on its way."""
-        with _moving:
-            twin = copy.copy(self)
-        began = twin.metadata
-        yield twin
+    def _move(self, began: Version, to: Version) -> None:
         with _moving:
             # With no other thread in between, even an earlier version is right: the catalog may have been restored.
-            if self.metadata is began or _order(twin.metadata) >= _order(self.metadata):
-                self.metadata, self.metadata_location = twin.metadata, twin.metadata_location
+            if self._version is began:
+                self._version = to
+            else:
+                later = max(to, self._version, key=Version.order)
+                self._version = replace(later, is_behind=to.is_behind or self._version.is_behind)
+
+    def _complete(self, version: Version, fuller: Version) -> Version:
+        with _moving:
+            if self._version is version:
+                self._version = fuller
+        return fuller
+
+    def _known(self) -> Version:
+        """A version that has all of this object's own commits."""
+        version = self._version
+        if not version.is_behind:
+            return version
+        latest = version.latest(self._ask)
+        self._move(version, latest)
+        return latest
+
+    def _ask(self, parameters: Mapping[str, str]) -> dict[str, Any]:
+        return self._call("GET", "changes", {404: NoSuchTableError}, params=parameters)
+
+    def _call(self, method: str, endpoint: str, errors: dict[int, type[Exception]], **options: Any) -> dict[str, Any]:
+        assert isinstance(self.catalog, WaybillCatalog)
+        answer: dict[str, Any] = self.catalog._call_table(self, method, endpoint, errors, **options)
+        return answer
 
     def transaction(self) -> Transaction:
         return WaybillTransaction(self)
@@ -87,7 +165,26 @@ class WaybillTable(Table):
     ) -> None:
         # Only this call is known to be blind. An upsert or overwrite that matched no rows sends the same request.
         with rebasing():
-            super().append(df, snapshot_properties, branch)
+            base = self._known()
+            if branch is None or not append.suits_endpoint(base.metadata, branch):
+                super().append(df, snapshot_properties, branch)
+            else:
+                self._append_files(base, append.write_files(base.metadata, self.io, df), snapshot_properties, branch)
+
+    def _append_files(self, base: Version, files: list[DataFile], summary: dict[str, str], branch: str) -> None:
+        steps = "append" if WRITER in summary else ""
+        body = append.request(base.metadata, self.io, branch, files, {**summary, STEPS: steps} if steps else summary)
+        # The endpoint would start the branch again from main.
+        if branch != MAIN_BRANCH:
+            with suppress(NoSuchTableError):
+                if branch not in base.latest(self._ask).metadata.refs:
+                    raise CommitFailedException(f"Requirement failed: branch or tag {branch} is missing")
+        began = self._version
+        with stating(steps):
+            receipt = self._call(
+                "POST", "append", {409: CommitFailedException}, data=body, headers={"Waybill-Held": "none"}
+            )
+        self._move(began, began.after(receipt, self._ask))
 
 
 class WaybillStagedTable(WaybillTable, StagedTable):
@@ -123,6 +220,27 @@ class WaybillCatalog(RestCatalog):
         if current.metadata.table_uuid != reply.metadata.table_uuid:
             current = table
         return reply.model_copy(update={"metadata": current.metadata, "metadata_location": current.metadata_location})
+
+    @retry(**_RETRY_ARGS)  # type: ignore[call-overload, untyped-decorator]
+    def _call_table(
+        self,
+        table: Table,
+        method: str,
+        endpoint: str,
+        errors: dict[int, type[Exception]],
+        headers: Mapping[str, str] = EMPTY_DICT,
+        **options: Any,
+    ) -> Any:
+        """Calls an endpoint that Waybill adds to a table, and logs in again as PyIceberg's own calls do."""
+        url = self.url(Endpoints.load_table, prefixed=True, **self._split_identifier_for_path(table.name()))
+        if token := table.config.get("token"):
+            headers = {**headers, "Authorization": f"Bearer {token}"}
+        response = self._session.request(method, f"{url}/{endpoint}", headers=headers, **options)
+        try:
+            response.raise_for_status()
+        except HTTPError as error:
+            _handle_non_200_response(error, errors)
+        return response.json()
 
     @staticmethod
     def _delete_old_metadata(io: FileIO, base: TableMetadata, metadata: TableMetadata) -> None:

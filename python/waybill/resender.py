@@ -226,7 +226,7 @@ def _tells_outcome(answer: Response, request: PreparedRequest, was_resent: bool)
     if answer.ok:
         snapshot_id = answer.headers.get("Waybill-Snapshot-Id", "")
         body = request.body.decode() if isinstance(request.body, bytes) else str(request.body)
-        is_commit = '"add-snapshot"' in body
+        is_commit = '"add-snapshot"' in body or '"base-snapshot-id"' in body
         return not is_commit or answer.headers.get(REPLAYED) == "true" or snapshot_id in body
     if _is_error(answer, "IdempotencyKeyExpiredException"):
         return False
@@ -238,7 +238,11 @@ def _repeats_a_run(answer: Response, commit: PreparedRequest) -> bool:
     """Whether what landed is another request. A resend's answer names a snapshot that this one adds."""
     if answer.headers.get(REPLAYED) != "true":
         return False
-    added = [each["snapshot"] for each in json.loads(commit.body or "")["updates"] if each["action"] == "add-snapshot"]
+    body = json.loads(commit.body or "")
+    if "updates" in body:
+        added = [each["snapshot"] for each in body["updates"] if each["action"] == "add-snapshot"]
+    else:
+        added = [body]
     return all(str(each["snapshot-id"]) != answer.headers.get("Waybill-Snapshot-Id") for each in added)
 
 

@@ -33,9 +33,9 @@ from waybill.resender import stating
 if TYPE_CHECKING:
     import pyarrow as pa
 
-_WRITER = "waybill.writer"
+WRITER = "waybill.writer"
 _SEQUENCE = "waybill.writer-sequence"
-_STEPS = "waybill.writer-steps"
+STEPS = "waybill.writer-steps"
 
 
 class WaybillTransaction(Transaction):
@@ -118,10 +118,10 @@ class WaybillTransaction(Transaction):
             self._in_step = True
             with self._append_snapshot_producer(snapshot_properties, branch):
                 pass
-        named = [summary for summary in _summaries(self._updates) if summary[_WRITER] is not None]
+        named = [summary for summary in _summaries(self._updates) if summary[WRITER] is not None]
         steps = ",".join(self._steps) if named else ""
         for summary in named:
-            summary[_STEPS] = steps
+            summary[STEPS] = steps
         with stating(steps):
             table = super().commit_transaction()
         self._begin()
@@ -142,7 +142,7 @@ class WaybillTransaction(Transaction):
         self._note_run(snapshot_properties, branch)
 
     def _note_run(self, snapshot_properties: dict[str, str], branch: str | None) -> None:
-        writer = snapshot_properties.get(_WRITER)
+        writer = snapshot_properties.get(WRITER)
         if writer is not None and self._kept.get((writer, branch), "") != snapshot_properties.get(_SEQUENCE):
             self._idle[writer, branch] = dict(snapshot_properties)
 
@@ -150,7 +150,7 @@ class WaybillTransaction(Transaction):
         """PyIceberg stages a snapshot together with the move of its branch, if it has one."""
         branch = next((each.ref_name for each in updates if isinstance(each, SetSnapshotRefUpdate)), None)
         for summary in _summaries(updates):
-            if (writer := summary[_WRITER]) is not None:
+            if (writer := summary[WRITER]) is not None:
                 self._kept[writer, branch] = summary[_SEQUENCE]
                 self._idle.pop((writer, branch), None)
         removed = {each.ref_name for each in updates if isinstance(each, RemoveSnapshotRefUpdate)}
@@ -182,7 +182,7 @@ class WaybillTransaction(Transaction):
             return
         if summary[ADDED_DATA_FILES] is not None:
             self._note_numbered("rows")
-        elif summary[_WRITER] is None or self._removes_files(snapshot):
+        elif summary[WRITER] is None or self._removes_files(snapshot):
             # It shows no filter. Its rerun finds its files gone, so any other that removes some is new.
             self._steps.append(str(snapshot.snapshot_id))
 

@@ -1,0 +1,58 @@
+"""The version that a table object shows. After an append, its history is fetched only if something reads it."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from typing import Any
+
+from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
+
+# Asks a table's `changes` endpoint, with these parameters.
+Ask = Callable[[Mapping[str, str]], dict[str, Any]]
+
+_LOGS = ("snapshot_log", "metadata_log", "statistics", "partition_statistics")
+
+
+@dataclass(frozen=True)
+class Version:
+    # While there is a token, its only snapshots are those that refs name.
+    metadata: TableMetadata
+    # An append writes no metadata file.
+    location: str | None
+    # What to fetch the history by, or None if `metadata` has it.
+    token: str | None = None
+    # It may lack an append of its own table object, because the catalog could not be asked after that had landed.
+    is_behind: bool = False
+
+    def after(self, receipt: Mapping[str, Any], ask: Ask) -> Version:
+        """The version that an append made, or the latest if the receipt does not describe that."""
+        # The append has landed, and no failure may hide that.
+        with suppress(Exception):
+            return self._described(receipt["versions"][0]) if "versions" in receipt else self.latest(ask)
+        has_it = 0 < receipt["sequence-number"] < self.metadata.next_sequence_number()
+        return replace(self, is_behind=self.is_behind or not has_it)
+
+    def latest(self, ask: Ask, with_file: bool = False) -> Version:
+        return self._described(ask({"max-snapshots": "1", "file": str(with_file).lower()}))
+
+    def with_history(self, ask: Ask) -> Version:
+        assert self.token is not None
+        own = self.metadata
+        past = TableMetadataUtil.parse_obj(ask({"until": self.token})["metadata"])
+        # The table may since have lost snapshots and schemas that this version uses.
+        snapshots = {each.snapshot_id: each for each in (*past.snapshots, *own.snapshots)}
+        schemas = {each.schema_id: each for each in (*past.schemas, *own.schemas)}
+        lists = {"snapshots": list(snapshots.values()), "schemas": list(schemas.values())}
+        return Version(own.model_copy(update=lists | {log: getattr(past, log) for log in _LOGS}), self.location)
+
+    def order(self) -> tuple[int, int]:
+        return self.metadata.next_sequence_number(), self.metadata.last_updated_ms
+
+    def _described(self, changes: Mapping[str, Any]) -> Version:
+        outline = TableMetadataUtil.parse_obj({**changes["metadata"], "snapshots": changes["named"]})
+        if outline.table_uuid != self.metadata.table_uuid:
+            raise NoSuchTableError(f"The table {self.metadata.table_uuid} has lost its name to another")
+        return Version(outline, changes.get("metadata-location"), changes["token"])
