@@ -68,7 +68,7 @@ passed 20 times in 20 on two cores, at loads of up to 270. They no longer show t
   of a new JVM, which is the likely cause. It now has ten, and the failure has not recurred.
 - **`RunbookTest`** asked for `cluster status` once, where the runbook says to wait for it. It now waits.
 - **`RunbookTest`** also met the [open bug](bugs/runbook-test-transaction-gave-up.md) of lost turns, in two of five whole runs. It is
-  unchanged in that, and runs alone at the end (`testing/alone`). That avoids the bug and does not fix it.
+  unchanged in that, and runs alone at the end (`testing/alone`). That avoided the bug, which has since been [fixed](turns-that-help.md#when-a-table-moves).
 
   A new node's first turns were 150 ms, so each move cost a slow writer two attempts: one without a turn, and one that overran.
   They now start at 1 s, and shrink as turns are timed. Four pairs of runs, each pair on two cores at a load of about 400:

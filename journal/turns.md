@@ -1,5 +1,7 @@
 # Turns
 
+[turns-that-help.md](turns-that-help.md) has since changed the order of the line, the length of a turn and what counts as debt.
+
 ## The problem
 
 Among 40 strict writers with default retries, about 30% of commits gave up on the reference server, and the luckiest

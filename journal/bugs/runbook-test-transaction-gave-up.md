@@ -19,7 +19,8 @@
   | All three | 62 | 0 | 0 | 1 |
 
   A script with one slow transaction on a steady cluster landed it by the third attempt both before and after.
-- **Open:** the fourth cause. In the last failure an overwrite lost on three nodes in 8 s. A stock client carries nothing from one node to the next, and a node that has died hands nothing over.
-  First turns of 1 s on a node that has seen few [soften it](../ci.md#what-overlap-exposed), and are now the rule. `TurnsTest.aLoserKeepsItsTurnWhenItsTableMoves` is expected to fail.
+- **Left open then:** the fourth cause. In the last failure an overwrite lost on three nodes in 8 s. A stock client carries nothing from one node to the next, and a node that has died hands nothing over.
+  First turns of 1 s on a node that has seen few [soften it](../ci.md#what-overlap-exposed), and are now the rule.
 - **Later,** another fixer, a model, found no small fix. The new owner could learn who has lost only from a row that each refusal writes and each load reads, and that each landing must remove.
   It gave `RunbookTest`'s tables 100 retries. That was taken back, since the test would no longer have shown that a stock client's four are enough.
+- **Closed** by a note in the ledger for each loss, which lapses by itself. See [turns-that-help.md](../turns-that-help.md#when-a-table-moves).

@@ -117,7 +117,7 @@ public final class Catalog {
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);
         this.borrower = new Borrower(ledger, platform, toOwner);
-        Turns turns = new Turns(borrower, platform);
+        Turns turns = new Turns(ledger, borrower, platform);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
         this.checks = new TableChecks(ledger, pipeline, warehouse, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());

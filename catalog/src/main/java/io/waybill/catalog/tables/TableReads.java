@@ -128,6 +128,7 @@ public final class TableReads {
 
     /** The history that an earlier answer deferred. It belongs to that load, so it takes no turn. */
     private Reply historyUntil(Request request) {
+        Parallel.await(ledger.sync());
         return pipeline.untilDecided(() -> {
             TableState table = newest(request.table(), false);
             if (table == null) {
@@ -236,6 +237,7 @@ public final class TableReads {
     }
 
     private Reply fromNewest(Request request, boolean withFile, Function<TableState, Reply> render) {
+        Parallel.await(ledger.sync());
         turns.beforeLoad(request.table(), request.caller().client());
         return pipeline.untilDecided(() -> {
             TableState table = newest(request.table(), withFile);
@@ -245,7 +247,6 @@ public final class TableReads {
 
     /** Null if the table lost the name meanwhile, since the version may have been made under another. */
     private @Nullable TableState newest(TableIdentifier name, boolean withFile) {
-        Parallel.await(ledger.sync());
         List<FormerName> losses = FormerName.of(ledger.rows(), name);
         long tableId = resolve(name);
         checks.beforeLoad(name, tableId);

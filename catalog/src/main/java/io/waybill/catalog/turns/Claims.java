@@ -1,113 +1,173 @@
 package io.waybill.catalog.turns;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.catalog.Platform;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which clients have lost races on which tables, and how many turns each is owed for that. {@link Turns} adds one for
- * each lost commit, and a load redeems one. A claim lapses after 30 seconds, and a client that has lost in four of its
- * own turns is owed no more until then.
+ * each lost commit, and a load redeems one, each on its request's thread. A claim lapses after 30 seconds without a
+ * commit. Each loss, and the landing that settles a claim, also leaves a {@link ClaimNote}, and a node takes up any note
+ * that is newer than what it knows.
  */
 final class Claims {
     private static final Duration LIFETIME = Duration.ofSeconds(30);
-    private static final int MAX_OVERRUNS = 4;
     private static final int MAX_OWED = 64;
     private static final int MAX_CLAIMS = 100_000;
     /** A transaction's claims share one list of its tables. */
     private static final int NAMES_PER_CLAIM = 100;
 
+    private final Ledger ledger;
     private final Platform platform;
     private final Cache<Claimant, Claim> claims = CacheBuilder.newBuilder()
             .maximumWeight(MAX_CLAIMS)
-            .weigher((Claimant _, Claim claim) -> 1 + claim.tables.size() / NAMES_PER_CLAIM)
+            .weigher((Claimant _, Claim claim) -> 1 + claim.loss.tables.size() / NAMES_PER_CLAIM)
             .build();
 
-    private record Claimant(TableIdentifier table, String client) {}
+    /** The client's last commit that lost. */
+    record Loss(List<TableIdentifier> tables, Writer writer) {}
 
     /**
-     * @param since when the client began to wait for a commit to land
+     * @param notedMillis the time of the newest note that it accounts for
+     * @param since when the client last had a turn, or else first lost
      * @param owed how many of its next loads take a turn
      * @param justLanded its next load is only Iceberg's look at what it has committed
      * @param deadline of a load whose sender hung up, which its resend keeps
      */
     record Claim(
-            List<TableIdentifier> tables,
-            Writer loser,
+            Loss loss,
+            long notedMillis,
             long since,
             Pace pace,
             int owed,
             boolean justLanded,
             @Nullable Long deadline) {
-        private Claim with(Pace newPace, int nowOwed) {
-            return new Claim(tables, loser, since, newPace, nowOwed, false, null);
+        boolean takesTurn() {
+            return owed > 0 && !justLanded;
+        }
+
+        private Claim owing(int nowOwed, boolean landed, @Nullable Long until) {
+            return new Claim(loss, notedMillis, since, pace, nowOwed, landed, until);
         }
     }
 
-    Claims(Platform platform) {
+    Claims(Ledger ledger, Platform platform) {
+        this.ledger = ledger;
         this.platform = platform;
     }
 
+    /** The claim as this node knows it. */
     @Nullable
     Claim of(TableIdentifier table, String client) {
         Claim claim = claims.getIfPresent(new Claimant(table, client));
-        return claim == null || platform.nanoTime() - claim.since > LIFETIME.toNanos() ? null : claim;
+        return claim == null || hasLapsed(claim.notedMillis) ? null : claim;
+    }
+
+    /** The claim, with what other nodes have noted of it. */
+    @Nullable
+    Claim newest(TableIdentifier table, String client) {
+        Claimant claimant = new Claimant(table, client);
+        ClaimNote note = ClaimNote.read(ledger.rows(), claimant);
+        if (note != null && !hasLapsed(note.atMillis())) {
+            // The move may have cost the writer a turn, so it need not show again that it retries.
+            Claim noted = new Claim(
+                    new Loss(List.of(table), new Writer(client, null, false)),
+                    note.atMillis(),
+                    platform.nanoTime(),
+                    new Pace(note.need(), note.owed(), null),
+                    note.owed() ? 1 : 0,
+                    false,
+                    null);
+            claims.asMap().merge(claimant, noted, (own, _) -> own.notedMillis < note.atMillis() ? noted : own);
+        }
+        return of(table, client);
     }
 
     /** Returns whether this load is one that takes a turn. */
     synchronized boolean redeem(TableIdentifier table, String client) {
         Claim claim = of(table, client);
-        boolean takes = claim != null && claim.owed > 0 && !claim.justLanded;
-        // A transaction loads its tables one by one, so a later load is no sign that it has begun again.
-        update(
-                table,
-                client,
-                it -> it.with(it.tables.size() > 1 ? it.pace : it.pace.afterLoad(), it.owed - (takes ? 1 : 0)));
+        boolean takes = claim != null && claim.takesTurn();
+        update(table, client, it -> it.owing(it.owed - (takes ? 1 : 0), false, null));
         return takes;
     }
 
     /** The load that redeemed a turn has left without it. */
     synchronized void refund(TableIdentifier table, String client, long deadline) {
-        update(
-                table,
-                client,
-                it -> new Claim(it.tables, it.loser, it.since, it.pace, it.owed + 1, it.justLanded, deadline));
+        update(table, client, it -> it.owing(it.owed + 1, it.justLanded, deadline));
     }
 
     synchronized void granted(TableIdentifier table, String client, Duration length) {
-        update(table, client, it -> it.with(it.pace.afterGrant(it.loser, platform.nanoTime(), length), it.owed));
+        long now = platform.nanoTime();
+        update(table, client, it -> {
+            Pace pace = it.pace.afterGrant(it.loss.writer, now, length);
+            return new Claim(it.loss, it.notedMillis, length.isZero() ? it.since : now, pace, it.owed, false, null);
+        });
     }
 
-    synchronized void lost(TableIdentifier table, Writer writer, List<TableIdentifier> tables) {
-        Claim before = requireNonNullElse(
-                of(table, writer.client()),
-                new Claim(tables, writer, platform.nanoTime(), Pace.UNKNOWN, 0, false, null));
-        Pace pace = before.pace.afterLoss(writer, platform.nanoTime());
-        int owed = pace.overruns() < MAX_OVERRUNS ? Math.min(before.owed + 1, MAX_OWED) : 0;
-        claims.put(
-                new Claimant(table, writer.client()), new Claim(tables, writer, before.since, pace, owed, false, null));
+    void lost(List<TableIdentifier> tables, Pace.Arrival commit) {
+        Loss loss = new Loss(tables, commit.writer());
+        String client = loss.writer.client();
+        List<Edit> notes = new ArrayList<>();
+        for (TableIdentifier table : tables) {
+            var _ = newest(table, client);
+            notes.add(addLoss(new Claimant(table, client), loss, commit));
+        }
+        propose(notes);
     }
 
-    synchronized void finished(TableIdentifier table, Writer writer) {
-        Claim claim = of(table, writer.client());
-        if (claim != null && claim.loser.covers(writer)) {
-            update(
-                    table,
-                    writer.client(),
-                    it -> it.owed == 0
-                            ? null
-                            : new Claim(it.tables, it.loser, platform.nanoTime(), Pace.UNKNOWN, it.owed, true, null));
+    /** A commit is queued, so what its client needed for it says nothing about the next. */
+    void finished(List<TableIdentifier> tables, Writer writer) {
+        List<Edit> notes = new ArrayList<>();
+        tables.forEach(table -> settle(new Claimant(table, writer.client()), writer, notes));
+        propose(notes);
+    }
+
+    /** The reply to a commit that landed is about to leave. */
+    synchronized void answered(TableIdentifier table, Writer writer) {
+        update(table, writer.client(), it -> it.loss.writer.covers(writer) ? it.owing(it.owed, true, null) : it);
+    }
+
+    private synchronized Edit addLoss(Claimant claimant, Loss loss, Pace.Arrival commit) {
+        Claim known = of(claimant.table(), claimant.client());
+        Claim before = known != null ? known : new Claim(loss, 0, commit.atNanos(), Pace.UNKNOWN, 0, false, null);
+        return replace(claimant, before, loss, before.pace.afterLoss(commit), Math.min(before.owed + 1, MAX_OWED));
+    }
+
+    private synchronized void settle(Claimant claimant, Writer writer, List<Edit> notes) {
+        Claim claim = of(claimant.table(), claimant.client());
+        if (claim != null && claim.loss.writer.covers(writer) && !claim.pace.equals(Pace.UNKNOWN)) {
+            notes.add(replace(claimant, claim, claim.loss, Pace.UNKNOWN, claim.owed));
         }
     }
 
-    private void update(TableIdentifier table, String client, Function<Claim, @Nullable Claim> change) {
+    /** Returns the new claim's note. */
+    private Edit replace(Claimant claimant, Claim before, Loss loss, Pace pace, int owed) {
+        long millis = Math.max(ledger.now(), before.notedMillis + 1);
+        claims.put(claimant, new Claim(loss, millis, before.since, pace, owed, false, null));
+        return new ClaimNote(millis, owed > 0, pace.need()).toEdit(claimant);
+    }
+
+    /** Nobody waits for the verdict. The commit's own command follows this one, and a lost note costs only a retry. */
+    private void propose(List<Edit> notes) {
+        if (!notes.isEmpty()) {
+            var _ = ledger.propose(new Command(null, List.of(), notes));
+        }
+    }
+
+    private boolean hasLapsed(long notedMillis) {
+        return ledger.now() - notedMillis > LIFETIME.toMillis();
+    }
+
+    private void update(TableIdentifier table, String client, UnaryOperator<Claim> change) {
         claims.asMap().computeIfPresent(new Claimant(table, client), (_, claim) -> change.apply(claim));
     }
 }

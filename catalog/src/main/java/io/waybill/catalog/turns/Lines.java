@@ -8,12 +8,11 @@ import com.google.common.collect.Comparators;
 import io.waybill.catalog.Platform;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +22,10 @@ import org.jspecify.annotations.Nullable;
  * turns that lapse, all under this object's monitor. Nothing blocks here: a caller gets a future to wait for.
  *
  * <p>A table has at most one turn at a time, and a turn starts only when no commit is running there. Commits by others
- * wait out a turn and then go together, and the next turn starts when they are done. A turn that lapses unused puts its
- * table in <em>debt</em>, which time pays off, and a table that is deep in debt gives no turns. A table has a line only
- * while something is happening on it.
+ * wait out a turn and then go together, and the next turn starts when they are done. It goes to the client that has
+ * been longest without one, and to that client's newest load, which is the furthest from its timeout. A turn that lapses
+ * unused while appends wait puts its table in <em>debt</em>, which time pays off, and a table that is deep in debt gives
+ * no turns. A table has a line only while something is happening on it.
  */
 final class Lines {
     /** Turns that lapse may stall a table for a tenth of the time, and for three seconds in a row. */
@@ -37,7 +37,9 @@ final class Lines {
     /** A transaction whose tables are never all free goes ahead after this many turns, and spoils one. */
     private static final int MAX_TURNS_WAITED = 4;
 
-    /** A writer leaves a line in which no turn has been used for so long. */
+    private static final int MAX_RACERS = 4;
+
+    /** A writer leaves a line which has had no turn for so long. */
     static final Duration PATIENCE = Duration.ofSeconds(4);
 
     private static final CompletableFuture<Void> NOW = CompletableFuture.completedFuture(null);
@@ -49,7 +51,7 @@ final class Lines {
     /** A node that has timed no turn guesses long, since a turn that is too short costs a writer one of its few retries. */
     private volatile long typicalTurnNanos = Duration.ofMillis(500).toNanos();
 
-    /** @param since when the client began to want it; the earliest goes first */
+    /** @param since when the client last had a turn, or first lost; the earliest goes first */
     record Wish(Writer holder, Duration length, long since) {}
 
     private record Entrant(
@@ -66,17 +68,17 @@ final class Lines {
     }
 
     private static final class Line {
-        final Queue<Turn> waiting = new PriorityQueue<>(Comparator.comparingLong(turn -> turn.wish.since));
+        final List<Turn> waiting = new ArrayList<>();
         final List<Entrant> heldCommits = new ArrayList<>();
 
         @Nullable
         Turn current;
 
         int runningCommits;
-        long lastUsedNanos;
+        long lastTurnNanos;
 
         Line(long nowNanos) {
-            lastUsedNanos = nowNanos;
+            lastTurnNanos = nowNanos;
         }
     }
 
@@ -85,10 +87,12 @@ final class Lines {
         final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         CompletableFuture<Void> timer = NOW;
         int timersStopped;
+        long since;
         long startNanos;
 
         Turn(Wish wish) {
             this.wish = wish;
+            this.since = wish.since;
         }
 
         void stopTimer() {
@@ -165,7 +169,6 @@ final class Lines {
         Line line = lines.get(table);
         if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
             typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
-            line.lastUsedNanos = platform.nanoTime();
             line.current.stopTimer();
             reopen(table, line);
         }
@@ -182,7 +185,8 @@ final class Lines {
 
     private void waitOn(TableIdentifier table, Line line, Turn turn, long deadline) {
         long now = platform.nanoTime();
-        long left = Math.min(deadline - now, line.lastUsedNanos + PATIENCE.toNanos() - now);
+        long idle = line.current == null ? now - line.lastTurnNanos : 0;
+        long left = Math.min(deadline - now, PATIENCE.toNanos() - idle);
         if (left > 0 && !turn.granted.isDone()) {
             startTimer(turn, Duration.ofNanos(left), () -> waitOn(table, line, turn, deadline));
         } else {
@@ -196,7 +200,8 @@ final class Lines {
         line.current = turn;
         turn.startNanos = platform.nanoTime();
         startTimer(turn, length, () -> {
-            if (usable) {
+            // Of the strict commits that waited only one could have landed, and it does so now.
+            if (usable && line.heldCommits.stream().anyMatch(it -> it.writer.movable())) {
                 inDebtUntil.put(table, platform.nanoTime() + debt(table) + DEBT_PER_STALL * length.toNanos());
             }
             reopen(table, line);
@@ -205,17 +210,20 @@ final class Lines {
 
     private void reopen(TableIdentifier table, Line line) {
         line.current = null;
+        line.lastTurnNanos = platform.nanoTime();
         releaseCommits(line);
         advance(table, line);
     }
 
     private void advance(TableIdentifier table, Line line) {
         while (line.current == null && line.runningCommits == 0 && !line.waiting.isEmpty()) {
-            Turn next = line.waiting.remove();
+            Turn next = Collections.min(line.waiting.reversed(), Comparator.comparingLong(turn -> turn.since));
+            line.waiting.remove(next);
             boolean granted = debt(table) < MAX_DEBT.toNanos();
             next.stopTimer();
             if (next.granted.complete(granted) && granted) {
                 start(table, line, next, next.wish.length, false);
+                moveSiblings(line, next);
             }
         }
         if (line.current == null && line.waiting.isEmpty()) {
@@ -223,6 +231,23 @@ final class Lines {
             if (line.runningCommits == 0) {
                 lines.remove(table);
             }
+        }
+    }
+
+    /**
+     * Sends the holder's other loads to the back of the line. If it has several, some are answered now instead, and
+     * race for the turn: it then ends with the quickest, and is not wasted on a load that only reads.
+     */
+    private static void moveSiblings(Line line, Turn holder) {
+        List<Turn> siblings = line.waiting.reversed().stream()
+                .filter(turn -> !turn.granted.isDone())
+                .filter(turn -> turn.wish.holder.client().equals(holder.wish.holder.client()))
+                .toList();
+        siblings.forEach(turn -> turn.since = holder.startNanos);
+        for (Turn racer : siblings.subList(0, Math.min(siblings.size() / 2, MAX_RACERS))) {
+            line.waiting.remove(racer);
+            racer.stopTimer();
+            racer.granted.complete(false);
         }
     }
 

@@ -2,16 +2,23 @@ package io.waybill.catalog.turns;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.names.Names;
+import io.waybill.ledger.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -20,14 +27,13 @@ import org.apache.iceberg.catalog.TableIdentifier;
  * next load until its commit is queued or a bounded time has passed. Loads call {@link #beforeLoad} and commits call
  * {@link #pass}, each on its request's thread, which may block there.
  *
- * <p>{@link Claims} says who is owed a turn, and {@link Lines} who has one and who waits. A table gives one turn at a
- * time, and a load waits only if it is owed one. Turns are kept in this node's memory and serve only fairness, so one
- * that is lost or spoiled costs a retry.
+ * <p>{@link Claims} says who is owed a turn, {@link Pace} how long it is, and {@link Lines} who has one and who waits. A
+ * table gives one turn at a time, and a load waits only if it is owed one. Turns serve only fairness, so one that is
+ * lost or spoiled costs a retry.
  */
 public final class Turns {
     private static final Duration SHORTEST = Duration.ofMillis(150);
-    private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
-    private static final Duration LONGEST = Duration.ofSeconds(5);
+    private static final int MAX_LOADS_KEPT = 50_000;
 
     /** A transaction's next load must reach this node, which alone knows that it lost. */
     private static final Duration LONGEST_BACKOFF = Duration.ofSeconds(6);
@@ -41,26 +47,29 @@ public final class Turns {
     private final Borrower borrower;
     private final Lines lines;
     private final Claims claims;
+    /** When each client last loaded each table, unless it has committed there since. */
+    private final Cache<Claimant, Long> loadedAt =
+            CacheBuilder.newBuilder().maximumSize(MAX_LOADS_KEPT).build();
 
     /** A commit's permission to go ahead. The next turn on its tables starts once it is closed. */
     public final class Pass implements AutoCloseable {
         private final List<TableIdentifier> tables;
         private List<TableIdentifier> entered;
-        private final Writer writer;
+        private final Pace.Arrival commit;
+        private boolean used;
         private boolean lost;
 
-        private Pass(List<TableIdentifier> tables, List<TableIdentifier> entered, Writer writer) {
+        private Pass(List<TableIdentifier> tables, List<TableIdentifier> entered, Pace.Arrival commit) {
             this.tables = tables;
             this.entered = entered;
-            this.writer = writer;
+            this.commit = commit;
         }
 
         /** The commit is queued, so those that waited out its turn may queue behind it. */
         public void used() {
-            for (TableIdentifier table : tables) {
-                claims.finished(table, writer);
-                lines.end(table, writer);
-            }
+            claims.finished(tables, commit.writer());
+            tables.forEach(table -> lines.end(table, commit.writer()));
+            used = true;
         }
 
         /**
@@ -68,10 +77,9 @@ public final class Turns {
          * since it may be for another of its commits.
          */
         public void lost() {
-            for (TableIdentifier table : tables) {
-                claims.lost(table, writer, tables);
-            }
+            claims.lost(tables, commit);
             lost = true;
+            leave();
         }
 
         /** The commit is no longer in its tables' queues, so the next turn need not wait for it. */
@@ -84,17 +92,24 @@ public final class Turns {
         @Override
         public void close() {
             leave();
+            if (used || lost) {
+                tables.forEach(table ->
+                        loadedAt.invalidate(new Claimant(table, commit.writer().client())));
+            }
+            if (used) {
+                tables.forEach(table -> claims.answered(table, commit.writer()));
+            }
             if (lost && tables.size() > 1) {
                 borrower.borrow(tables, LONGEST_BACKOFF);
             }
         }
     }
 
-    public Turns(Borrower borrower, Platform platform) {
+    public Turns(Ledger ledger, Borrower borrower, Platform platform) {
         this.platform = platform;
         this.borrower = borrower;
         this.lines = new Lines(platform);
-        this.claims = new Claims(platform);
+        this.claims = new Claims(ledger, platform);
     }
 
     /**
@@ -103,39 +118,81 @@ public final class Turns {
      * @param doomed it is going to be refused, which spoils nothing
      */
     public Pass pass(List<TableIdentifier> tables, Writer writer, boolean doomed) {
+        Pace.Arrival commit = arrivalOf(tables, writer);
         // A writer that comes back late was only slow, so its lapsed turn is forgiven, whether or not it now lands.
         for (TableIdentifier table : tables) {
-            Claims.Claim claim = claims.of(table, writer.client());
-            if (claim != null && claim.loser().covers(writer)) {
-                lines.forgive(table, claim.pace().overrunBy(writer, platform.nanoTime(), LONGEST));
+            Claims.Claim claim = claims.of(table, commit.writer().client());
+            if (claim != null && claim.loss().writer().covers(writer)) {
+                lines.forgive(table, claim.pace().overrunBy(commit));
             }
         }
         List<TableIdentifier> entered = doomed ? List.of() : tables;
-        lines.enter(entered, writer).join();
-        return new Pass(tables, entered, writer);
+        lines.enter(entered, commit.writer()).join();
+        return new Pass(tables, entered, commit);
     }
 
-    /** Holds one load for each lost commit until its sender's turn. All other loads pass at once. */
-    public void beforeLoad(TableIdentifier table, String client) {
-        Claims.Claim claim = claims.of(table, client);
-        if (claim != null && !lines.isHeldBy(table, client)) {
-            List<TableIdentifier> tables = claim.justLanded() || claim.owed() == 0 ? List.of(table) : claim.tables();
-            // Always in the same order, so that two transactions seldom wait for each other.
-            List<TableIdentifier> owed = tables.stream()
-                    .sorted(Comparator.comparing(Names::key, Arrays::compareUnsigned))
-                    .filter(each -> claims.redeem(each, client))
-                    .toList();
-            Duration length = lengthFor(claim, tables.size());
-            long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
-            List<TableIdentifier> taken =
-                    takeTogether(owed, new Lines.Wish(claim.loser(), length, claim.since()), deadline);
-            if (Waits.abandoned().isDone()) {
-                // Its client may only have timed it out, and be about to send it again.
-                owed.forEach(each -> lines.giveUp(each, client));
-                owed.forEach(each -> claims.refund(each, client, deadline));
-            } else {
-                lines.renew(taken, client, length, true).forEach(each -> claims.granted(each, client, length));
+    /**
+     * Holds one load for each lost commit until its sender's turn. All other loads pass at once. The ledger must have
+     * been synced, so that a loss on another node is known.
+     */
+    public void beforeLoad(TableIdentifier table, String sender) {
+        String client = sender;
+        Claims.Claim claim = claims.newest(table, sender);
+        String host = Writer.hostOf(sender);
+        if ((claim == null || claim.owed() == 0) && !host.equals(sender)) {
+            Claims.Claim ofHost = claims.newest(table, host);
+            if (ofHost != null && (ofHost.owed() > 0 || lines.isHeldBy(table, host))) {
+                loadedAt.invalidate(new Claimant(table, sender));
+                client = host;
+                claim = ofHost;
             }
+        }
+        if (claim != null && !lines.isHeldBy(table, client)) {
+            redeem(table, claim);
+        }
+        loadedAt.put(new Claimant(table, client), platform.nanoTime());
+        if (!host.equals(client)) {
+            loadedAt.put(new Claimant(table, host), platform.nanoTime());
+        }
+    }
+
+    /** A commit on a connection that has not loaded its tables, as each of DuckDB's is, counts as its host's. */
+    private Pace.Arrival arrivalOf(List<TableIdentifier> tables, Writer sender) {
+        Writer writer = firstLoad(tables, sender).isPresent() ? sender : sender.onAnyConnection();
+        Optional<Long> began = firstLoad(tables, writer);
+        long now = platform.nanoTime();
+        return new Pace.Arrival(writer, tables.size() > 1, now, Duration.ofNanos(now - began.orElse(now)));
+    }
+
+    private Optional<Long> firstLoad(List<TableIdentifier> tables, Writer writer) {
+        return tables.stream()
+                .map(table -> loadedAt.getIfPresent(new Claimant(table, writer.client())))
+                .filter(Objects::nonNull)
+                .min(Comparator.naturalOrder());
+    }
+
+    private void redeem(TableIdentifier table, Claims.Claim claim) {
+        Writer loser = claim.loss().writer();
+        String client = loser.client();
+        List<TableIdentifier> tables = claim.takesTurn() ? claim.loss().tables() : List.of(table);
+        // Always in the same order, so that two transactions seldom wait for each other.
+        List<TableIdentifier> owed = tables.stream()
+                .sorted(Comparator.comparing(Names::key, Arrays::compareUnsigned))
+                .filter(each -> claims.redeem(each, client))
+                .toList();
+        Duration length = claim.pace().nextTurn(shortestFor(tables.size()));
+        if (length.isZero()) {
+            owed.forEach(each -> claims.granted(each, client, length));
+            return;
+        }
+        long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
+        List<TableIdentifier> taken = takeTogether(owed, new Lines.Wish(loser, length, claim.since()), deadline);
+        if (Waits.abandoned().isDone()) {
+            // Its client may only have timed it out, and be about to send it again.
+            taken.forEach(each -> lines.giveUp(each, client));
+            owed.forEach(each -> claims.refund(each, client, deadline));
+        } else {
+            lines.renew(taken, client, length, true).forEach(each -> claims.granted(each, client, length));
         }
     }
 
@@ -147,22 +204,25 @@ public final class Turns {
     private List<TableIdentifier> takeTogether(List<TableIdentifier> tables, Lines.Wish first, long deadline) {
         String client = first.holder().client();
         List<TableIdentifier> wanted = new ArrayList<>(tables);
+        // Only these are this load's. Another thread of its client may have a turn on the others.
+        Set<TableIdentifier> taken = new LinkedHashSet<>();
         Lines.Wish wish = first;
         while (true) {
             for (TableIdentifier table : List.copyOf(wanted)) {
                 long began = platform.nanoTime();
                 if (began - deadline >= 0 || Waits.abandoned().isDone()) {
-                    return wanted;
+                    return List.copyOf(taken);
                 }
                 if (lines.isHeldBy(table, client) || take(table, wish, Duration.ofNanos(deadline - began))) {
+                    taken.add(table);
                     borrower.keep(table, wish.length());
                 } else if (platform.nanoTime() - began >= Lines.PATIENCE.toNanos()) {
-                    return wanted;
+                    return List.copyOf(taken);
                 } else {
                     wanted.remove(table);
                 }
             }
-            Duration longer = Comparators.min(wish.length().multipliedBy(2), LONGEST);
+            Duration longer = Comparators.min(wish.length().multipliedBy(2), Pace.LONGEST);
             if (lines.renew(wanted, client, longer, false).size() == wanted.size()) {
                 return wanted;
             }
@@ -178,10 +238,9 @@ public final class Turns {
         return granted.join();
     }
 
-    /** A writer that never comes back stalls the table for its whole turn, so turns start short and grow for a slow writer. */
-    private Duration lengthFor(Claims.Claim claim, int tables) {
-        Duration forOne = Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST);
-        Duration first = Comparators.min(forOne.plus(FOR_EACH_FURTHER_TABLE.multipliedBy(tables - 1)), LONGEST_FIRST);
-        return Comparators.min(Comparators.max(first, claim.pace().need().multipliedBy(2)), LONGEST);
+    /** The need of a client with many threads looks shorter than it is, so every turn allows for a typical writer. */
+    private Duration shortestFor(int tables) {
+        return Comparators.max(lines.typicalTurn().multipliedBy(3), SHORTEST)
+                .plus(FOR_EACH_FURTHER_TABLE.multipliedBy(tables - 1));
     }
 }

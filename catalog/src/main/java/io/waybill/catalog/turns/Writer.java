@@ -6,12 +6,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * Who commits. Many threads may share one client, as in a Spark driver.
  *
+ * @param client the name that it gave, or else its connection as {@code host:port}
  * @param snapshotId which Iceberg's Java library keeps when it retries
  * @param movable whether the commit would be rebased, and so has no use for a turn unless it has lost one itself
  */
 public record Writer(String client, @Nullable Long snapshotId, boolean movable) {
+    /** The client that stands for all connections from one host. A name without a port stands for itself. */
+    static String hostOf(String client) {
+        int port = client.lastIndexOf(':');
+        return port < 0 ? client : client.substring(0, port);
+    }
+
+    Writer onAnyConnection() {
+        return new Writer(hostOf(client), snapshotId, movable);
+    }
+
     /** Whether a commit may use the turn that this writer lost a race for. */
     boolean covers(Writer other) {
-        return client.equals(other.client) && (!other.movable || Objects.equals(snapshotId, other.snapshotId));
+        boolean sameSender = client.equals(other.client)
+                || client.equals(hostOf(other.client))
+                || other.client.equals(hostOf(client));
+        return sameSender && (!other.movable || Objects.equals(snapshotId, other.snapshotId));
     }
 }

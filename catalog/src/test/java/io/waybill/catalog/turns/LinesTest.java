@@ -2,12 +2,15 @@ package io.waybill.catalog.turns;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waybill.catalog.StoppedClock;
+import io.waybill.catalog.ManualClock;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LinesTest {
     private static final TableIdentifier A = TableIdentifier.of("db", "a");
@@ -15,7 +18,8 @@ class LinesTest {
     private static final Writer STRICT = new Writer("strict", 1L, false);
     private static final Writer BLIND = new Writer("blind", 2L, true);
 
-    private final Lines lines = new Lines(new StoppedClock());
+    private final ManualClock clock = new ManualClock();
+    private final Lines lines = new Lines(clock);
 
     @Test
     void aTransactionThatWaitsForOneTableHoldsUpNobodyOnItsOthers() {
@@ -58,7 +62,65 @@ class LinesTest {
         assertThat(next).isCompletedWithValue(true);
     }
 
+    @Test
+    void clientsAlternateAndEachTurnGoesToTheNewestLoad() {
+        var _ = lines.enter(List.of(A), BLIND);
+        CompletableFuture<Boolean> older = take(A);
+        CompletableFuture<Boolean> newer = take(A);
+        CompletableFuture<Boolean> rivals = take(A, new Writer("rival", 3L, false), 1);
+        clock.advance(Duration.ofMillis(1));
+
+        lines.leave(A);
+        assertThat(newer).isCompletedWithValue(true);
+        lines.end(A, STRICT);
+
+        assertThat(rivals).isCompletedWithValue(true);
+        assertThat(older).isNotDone();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2,1", "3,2", "40,5"})
+    void someOfAClientsManyLoadsRaceForItsTurn(int waiting, int answered) {
+        var _ = lines.enter(List.of(A), BLIND);
+        List<CompletableFuture<Boolean>> loads =
+                Stream.generate(() -> take(A)).limit(waiting).toList();
+
+        lines.leave(A);
+
+        assertThat(loads).filteredOn(CompletableFuture::isDone).hasSize(answered);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,4", "false,10"})
+    void turnsThatLapseUseUpATablesPatienceOnlyIfAppendsWaited(boolean movable, int expected) {
+        int granted = 0;
+        while (granted < 10 && take(A).join()) {
+            granted++;
+            var _ = lines.renew(List.of(A), STRICT.client(), Duration.ofSeconds(1), true);
+            var _ = lines.enter(List.of(A), new Writer("rival", 3L, movable));
+            clock.advance(Duration.ofSeconds(1));
+            lines.leave(A);
+        }
+        assertThat(granted).isEqualTo(expected);
+    }
+
+    @Test
+    void aLoadWaitsOutTheLongestTurn() {
+        var _ = take(A);
+        var _ = lines.renew(List.of(A), STRICT.client(), Pace.LONGEST, true);
+        CompletableFuture<Boolean> next = take(A, new Writer("rival", 3L, false), 1);
+
+        clock.advance(Pace.LONGEST.minusMillis(1));
+        lines.end(A, STRICT);
+
+        assertThat(next).isCompletedWithValue(true);
+    }
+
     private CompletableFuture<Boolean> take(TableIdentifier table) {
-        return lines.take(table, new Lines.Wish(STRICT, Duration.ofSeconds(1), 0), Duration.ofSeconds(4));
+        return take(table, STRICT, 0);
+    }
+
+    private CompletableFuture<Boolean> take(TableIdentifier table, Writer writer, long since) {
+        return lines.take(table, new Lines.Wish(writer, Duration.ofSeconds(1), since), Duration.ofSeconds(20));
     }
 }

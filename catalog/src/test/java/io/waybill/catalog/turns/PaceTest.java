@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PaceTest {
     private static final Writer FIRST = new Writer("client", 1L, false);
@@ -15,19 +17,27 @@ class PaceTest {
 
     @Test
     void aWriterThatComesBackLateShowsWhatItNeeds() {
-        assertThat(granted.afterLoss(SECOND, LATER.toNanos()).need()).isEqualTo(LATER);
+        assertThat(granted.afterLoss(late(SECOND, LATER)).need()).isEqualTo(LATER);
     }
 
     @Test
     void aSlowWriterIsKnownByItsSnapshotAmidItsClientsOtherLoads() {
-        assertThat(granted.afterLoad().afterLoss(FIRST, LATER.toNanos()).need()).isEqualTo(LATER);
+        assertThat(granted.afterLoss(late(FIRST, Duration.ZERO)).need()).isEqualTo(LATER);
     }
 
     @Test
     void theTimeSinceAnAbandonedTurnIsNotTakenForTheNextCommitsNeed() {
-        Pace pace = granted.afterLoad().afterLoss(SECOND, LATER.toNanos());
+        assertThat(granted.afterLoss(late(SECOND, Duration.ZERO)).need()).isEqualTo(TURN);
+    }
 
-        assertThat(pace.need()).isEqualTo(TURN);
-        assertThat(pace.overruns()).isZero();
+    @ParameterizedTest
+    @CsvSource({"10,false,150", "300,false,600", "900,false,1000", "1100,false,0", "1100,true,2200", "5100,true,0"})
+    void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean retries, long turn) {
+        assertThat(new Pace(Duration.ofMillis(need), retries, null).nextTurn(TURN))
+                .hasMillis(turn);
+    }
+
+    private static Pace.Arrival late(Writer writer, Duration sinceLoad) {
+        return new Pace.Arrival(writer, false, LATER.toNanos(), sinceLoad);
     }
 }

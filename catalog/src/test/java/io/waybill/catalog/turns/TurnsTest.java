@@ -18,16 +18,17 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The only timers that run are those of turns, and of loads that wait for one. */
 class TurnsTest {
     private static final Duration SOON = Duration.ofSeconds(30);
+    private static final long START_MILLIS = Duration.ofDays(20_000).toMillis();
     private static final Writer STRICT = new Writer("strict", null, false);
     private static final Writer APPENDER = new Writer("appender", 1L, true);
 
     private final ManualClock clock = new ManualClock();
-    private final Turns turns = newNode();
+    private final MemoryLedger ledger = new MemoryLedger(() -> START_MILLIS + clock.nanoTime() / 1_000_000);
+    private Turns turns = newNode();
 
     /** The table is so busy that a commit outside a turn always loses. */
     @ParameterizedTest
@@ -97,7 +98,7 @@ class TurnsTest {
     }
 
     @Test
-    void aSlowOneGetsItBackHoweverOftenThatHappens() {
+    void aSlowTransactionGetsALapsedTableBackHoweverOftenThatHappens() {
         List<TableIdentifier> tables = tables(2);
         commit(tables, false);
         turns.beforeLoad(tables.getFirst(), STRICT.client());
@@ -177,16 +178,41 @@ class TurnsTest {
     }
 
     @Test
-    void aWriterThatIsTooSlowForAnyTurnUsesUpTheTablesPatience() {
+    void aWriterThatIsTooSlowForAnyTurnStallsNobody() {
         List<TableIdentifier> table = tables(1);
-        int granted = 0;
         for (int attempt = 0; attempt < 40; attempt++) {
             turns.beforeLoad(table.getFirst(), STRICT.client());
-            granted += clock.runningTimers();
+            assertThat(clock.runningTimers()).as("turns under way").isZero();
             clock.advance(Duration.ofSeconds(6));
             commit(table, false);
         }
-        assertThat(granted).isBetween(1, 15);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommitUsesItsTurnThoughEachComesOnANewConnection(boolean loadsDoToo) {
+        List<TableIdentifier> table = tables(1);
+        turns.beforeLoad(table.getFirst(), "host:1");
+        commit(table, new Writer("host:2", 1L, false), false);
+
+        turns.beforeLoad(table.getFirst(), loadsDoToo ? "host:3" : "host:1");
+        assertThat(clock.runningTimers()).as("turns under way").isEqualTo(1);
+
+        assertThat(runAsync(() -> commit(table, new Writer("host:4", 2L, false), true), clock))
+                .succeedsWithin(SOON);
+        assertThat(clock.runningTimers()).as("turns afterwards").isZero();
+    }
+
+    @Test
+    void aWriterThatKeepsItsConnectionSharesNoTurnWithItsHost() {
+        List<TableIdentifier> table = tables(1);
+        turns.beforeLoad(table.getFirst(), "host:1");
+        commit(table, new Writer("host:1", 1L, false), false);
+
+        turns.beforeLoad(table.getFirst(), "host:2");
+        assertThat(clock.runningTimers()).as("turns for its neighbour").isZero();
+        turns.beforeLoad(table.getFirst(), "host:1");
+        assertThat(clock.runningTimers()).as("turns for itself").isEqualTo(1);
     }
 
     @Test
@@ -233,7 +259,6 @@ class TurnsTest {
     }
 
     @Test
-    @ExpectedToFail("Only the node that refused a commit knows that its writer is owed a turn")
     void aLoserKeepsItsTurnWhenItsTableMoves() {
         List<TableIdentifier> table = tables(1);
         commit(table, false);
@@ -243,9 +268,48 @@ class TurnsTest {
         assertThat(clock.runningTimers()).as("turns under way").isEqualTo(1);
     }
 
+    @Test
+    void aSlowWriterLandsByItsSecondAttemptThoughEachMeetsANewNode() {
+        List<TableIdentifier> table = tables(1);
+        turns.beforeLoad(table.getFirst(), STRICT.client());
+        clock.advance(Duration.ofSeconds(2));
+        commit(table, false);
+
+        newNode().beforeLoad(table.getFirst(), STRICT.client());
+        clock.advance(Duration.ofSeconds(2));
+
+        assertThat(clock.runningTimers()).as("turns under way").isEqualTo(1);
+    }
+
+    @Test
+    void aClaimThatWasSettledOnAnotherNodeEarnsNoTurnWhenTheTableReturns() {
+        List<TableIdentifier> table = tables(1);
+        commit(table, false);
+        Turns first = turns;
+        turns = newNode();
+        turns.beforeLoad(table.getFirst(), STRICT.client());
+        commit(table, true);
+
+        first.beforeLoad(table.getFirst(), STRICT.client());
+
+        assertThat(clock.runningTimers()).as("turns under way").isZero();
+    }
+
+    @Test
+    void aClaimLapsesOnEveryNode() {
+        List<TableIdentifier> table = tables(1);
+        commit(table, false);
+        clock.advance(Duration.ofSeconds(31));
+        ledger.sync().join();
+
+        turns.beforeLoad(table.getFirst(), STRICT.client());
+        newNode().beforeLoad(table.getFirst(), STRICT.client());
+
+        assertThat(clock.runningTimers()).as("turns under way").isZero();
+    }
+
     private Turns newNode() {
-        return new Turns(
-                new Borrower(new MemoryLedger(System::currentTimeMillis), clock, _ -> Reply.noContent()), clock);
+        return new Turns(ledger, new Borrower(ledger, clock, _ -> Reply.noContent()), clock);
     }
 
     /** Each loses a race and then loads. */

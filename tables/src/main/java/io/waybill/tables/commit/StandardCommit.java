@@ -424,7 +424,9 @@ public final class StandardCommit implements Change {
                 throw wrongFormat(info, formatVersion);
             }
             boolean inTime = !follows && !snapshot.hasStaleNumbers(draft, formatVersion);
-            if (inTime && !snapshot.hasStaleEntries(draft.lineage(), inRequest)) {
+            if (inTime
+                    && !snapshot.hasStaleEntries(draft.lineage(), inRequest)
+                    && !snapshot.isCrowded(draft.lineage())) {
                 snapshot.addUnchanged(draft, formatVersion, inRequest, uploads);
             } else if (inTime) {
                 // Only its list is made again. It keeps its sequence number and first row id, even if they skip ahead.

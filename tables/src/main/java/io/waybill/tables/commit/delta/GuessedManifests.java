@@ -23,7 +23,8 @@ import org.apache.iceberg.SnapshotSummary;
  */
 final class GuessedManifests {
     /** How Iceberg's Java library and PyIceberg name a list. Its manifests are {@code UUID-m0.avro} and so on. */
-    private static final Pattern LIST_NAME = Pattern.compile("snap-\\d+-\\d+-([\\p{XDigit}-]{36})\\.avro");
+    private static final Pattern LIST_NAME =
+            Pattern.compile("snap-\\d+-(?<attempt>\\d+)-(?<uuid>[\\p{XDigit}-]{36})\\.avro");
 
     private static final int MAX_GUESSES = 4;
 
@@ -33,6 +34,13 @@ final class GuessedManifests {
 
     GuessedManifests(Manifests manifests) {
         this.manifests = manifests;
+    }
+
+    /** Whether its list's name shows that its writer has tried before. Java counts attempts from 1, and PyIceberg from 0. */
+    static boolean isRetry(SnapshotInfo snapshot) {
+        String location = snapshot.manifestList();
+        Matcher name = LIST_NAME.matcher(location.substring(location.lastIndexOf('/') + 1));
+        return name.matches() && !List.of("0", "1").contains(name.group("attempt"));
     }
 
     /** Does work that reads the snapshot's files. Only the first such work has guesses, and they end with it. */
@@ -73,7 +81,7 @@ final class GuessedManifests {
         // An append that merges manifests lists the result, and not the one that it wrote first.
         int first = replaced > 0 && snapshot.is(DataOperations.APPEND) ? 1 : 0;
         return LongStream.range(first, first + Math.clamp(created, 0, MAX_GUESSES))
-                .mapToObj(number -> directory + name.group(1) + "-m" + number + ".avro")
+                .mapToObj(number -> directory + name.group("uuid") + "-m" + number + ".avro")
                 .toList();
     }
 }

@@ -37,10 +37,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
 import org.jspecify.annotations.Nullable;
 
 /** A snapshot that a writer built and sent in a standard commit. */
 public final class SentSnapshot {
+    /** Iceberg's library merges at 100 manifests. */
+    private static final int CROWDED_LIST = 64;
+
     private final SnapshotInfo sent;
     private final @Nullable SentSnapshot previous;
     private final EagerExpiry expiry;
@@ -61,6 +65,9 @@ public final class SentSnapshot {
 
     private @Nullable OrphanedSnapshot orphan;
 
+    /** Whether another snapshot of the request builds on it. */
+    private boolean hasChild;
+
     public SentSnapshot(SnapshotInfo sent, Snapshots snapshots) {
         this(sent, null, new EagerExpiry(List.of(), snapshots.manifests().warehouse()), false, snapshots);
     }
@@ -77,6 +84,9 @@ public final class SentSnapshot {
             Snapshots snapshots) {
         this.sent = sent;
         this.previous = previous;
+        if (previous != null) {
+            previous.hasChild = true;
+        }
         this.expiry = expiry;
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
@@ -255,6 +265,20 @@ public final class SentSnapshot {
                 || !read.check().corrections().isEmpty();
     }
 
+    /**
+     * Whether it is an append that has lost a race, with so many manifests that writers will soon merge them. Each
+     * rival would then spend seconds on the same merge. A list that is made here gets the catalog's merges instead.
+     */
+    public boolean isCrowded(Lineage table) {
+        return sent.is(DataOperations.APPEND)
+                && !hasChild
+                && sent.keyId() == null
+                && GuessedManifests.isRetry(sent)
+                && !expiry.hasStruck(table)
+                && list.get().size() >= CROWDED_LIST
+                && list.get().stream().allMatch(Manifest::hasCounts);
+    }
+
     /** Whether a manifest that it brings in is listed under this partition spec. One that cannot be read may be. */
     public boolean usesSpec(int specId) {
         return sent.keyId() != null
@@ -395,7 +419,9 @@ public final class SentSnapshot {
                 formatVersion,
                 parent,
                 Summaries.corrected(read, sizes),
-                content,
+                isCrowded(table)
+                        ? new ManifestRebaser.Result(content.created(), content.kept(), content.contents())
+                        : content,
                 files(read, content.contents()),
                 uploads);
     }
