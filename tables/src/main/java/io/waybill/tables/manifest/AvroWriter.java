@@ -25,7 +25,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Writes Avro's container format in memory. It compresses records as they come, so that they need not be kept. */
 final class AvroWriter<T> {
     /** Below this the header outweighs the records, and each reader would set up an inflater for little. */
-    private static final int MIN_DEFLATED_BYTES = 2048;
+    private static final int MIN_DEFLATED_BYTES = 1024;
 
     private static final byte[] SYNC = "waybill-avro-v01".getBytes(UTF_8);
 

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a manifest list with the fields that the table spec gives each format version. */
 public final class ManifestListWriter {
-    private static final List<byte[]> SCHEMAS = List.of(schema(1), schema(2), schema(3));
+    private static final List<byte[]> DESCRIBED = List.of(schema(1), schema(2), schema(3));
+    private static final List<byte[]> SCHEMAS = DESCRIBED.stream()
+            .map(schema -> AvroWriter.withoutDescriptions(new String(schema, UTF_8)))
+            .toList();
 
     private final int formatVersion;
     private final Encoder out;
@@ -30,6 +33,16 @@ public final class ManifestListWriter {
     }
 
     public static byte[] write(int formatVersion, SnapshotInfo snapshot, List<Manifest> manifests) {
+        return write(SCHEMAS, formatVersion, snapshot, manifests);
+    }
+
+    /** With the descriptions of the fields that Iceberg's own writer puts in the header. */
+    public static byte[] writeDescribed(int formatVersion, SnapshotInfo snapshot, List<Manifest> manifests) {
+        return write(DESCRIBED, formatVersion, snapshot, manifests);
+    }
+
+    private static byte[] write(
+            List<byte[]> schemas, int formatVersion, SnapshotInfo snapshot, List<Manifest> manifests) {
         Map<String, String> metadata = new LinkedHashMap<>();
         metadata.put("format-version", String.valueOf(formatVersion));
         metadata.put("snapshot-id", String.valueOf(snapshot.id()));
@@ -41,7 +54,7 @@ public final class ManifestListWriter {
             metadata.put("first-row-id", String.valueOf(snapshot.firstRowId()));
         }
         return AvroFile.write(
-                SCHEMAS.get(formatVersion - 1),
+                schemas.get(formatVersion - 1),
                 metadata,
                 manifests,
                 (manifest, out) -> new ManifestListWriter(formatVersion, out).writeManifest(manifest));

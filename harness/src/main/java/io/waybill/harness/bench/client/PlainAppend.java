@@ -140,7 +140,7 @@ final class PlainAppend {
                 null,
                 null,
                 null);
-        write(list, ManifestListWriter.write(2, snapshot, all));
+        write(list, ManifestListWriter.writeDescribed(2, snapshot, all));
         return snapshot;
     }
 
