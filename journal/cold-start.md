@@ -1,0 +1,75 @@
+# A cold node
+
+**Problem.** A new cluster needed 45 s under the peak to reach its rate, and a restarted node spent five cores for 20 s. In a profile of three
+nodes at a fifth of the peak, taken 85 s after their start, the compilers still had 28% of the CPU. The aim was a node that serves at once.
+**That is missed.** A node now needs about half as long, and its first 8 s are no better.
+
+## Where a start goes
+
+One node, killed under load and profiled for its first 18 s on a busy machine. It had the lower limits for inlining already.
+
+| | Share of its CPU |
+| --- | --- |
+| The interpreter, with the loading and linking that it starts | 30% |
+| Code from C1, which is slow while it counts for C2 | 18% |
+| Code from C2, and native methods with their system calls | 22% |
+| C2; C1 | 17%; 5% |
+| The collector and the rest of the JVM | 8% |
+
+The main thread took 1.7 s of the 59 to open the ledger and listen. No method of ours stood out.
+
+## Options, on one node
+
+A cluster of one node, which saw 8 cores and had 4 compiler threads and 8 GB, shared 12 cores with the generator and the blob service. It had
+the peak's mix at 480 commits a second with slow blobs. Every 26 s it was killed, and came back with the next options, into the backlog. Each row is one
+start, and rows that differ by less than 4 s or 15 CPU-seconds may well be alike.
+
+| Options | Mean commit under 220 ms from | Compilers in 24 s, CPU-s | All else, CPU-s | Pauses, s |
+| --- | --- | --- | --- | --- |
+| As before | 20 s | 46, and still at 2.5 cores | 89 | 1.8 |
+| **Less inlining:** depth 7, 100 bytes when hot, 1,000 when compiled | 12 s | 24 | 76 | 0.5 |
+| That, and 12 compiler threads | 12 s | 26 | 80 | 0.9 |
+| Less inlining, and C1 sooner (60 calls, whatever its queue) | 16 s | 26 | 96 | 1.3 |
+| Those two, with 6 compiler threads | 20 s | 31 | 92 | 2.0 |
+| Those two, with 12 | 16 s | 26 | 82 | 1.3 |
+| The last, and **a heap at its full size,** a tenth to a quarter of it young | 12 s | 24 | 68 | 0.5 |
+| The same without that heap, with an AOT cache and its profiles | 20 s | 29 | 90 | 1.7 |
+| C1 alone, and sooner | 20 s | 6 | 116 | 2.0 |
+
+An earlier series had 800 commits a second and 42 s for each start. That was too much, since no start worked off its backlog, but all then landed about 1,000 a second:
+
+| Options | Compilers in 40 s, CPU-s | All else in the last 8 s, cores |
+| --- | --- | --- |
+| As before | 53, and still at a core | 3.2 |
+| **Less inlining** | 29, nearly all in 20 s | 3.1 |
+| Still less: depth 4, 50 and 500 bytes | 24 | 3.5 |
+| Less inlining, and both trap limits at 0 | 29 | 3.6 |
+| An AOT cache | 53 | 3.1 |
+| C1 alone | 4 | 4.4 |
+
+## What was chosen, on three nodes
+
+Less inlining, a heap that starts at its full size, and four compiler threads for each node of a local cluster on 32 cores. It had two, which is one for C2.
+These runs are a new cluster at 0.6 of the peak's rates (2,400 commits a second) on 3,000 tables, with no rehearsal, in turn on a quiet 32-core machine.
+The generator was cold too, and got the first two changes as well, so the gain is not the nodes' alone. No run broke a promise.
+
+| | Before (`1974db3`) | After |
+| --- | --- | --- |
+| Commits a second at 10 s | 670; 717; 946 | 1,302; 1,288; 1,576 |
+| At 20 s | 1,008; 1,077; 1,105 | 2,401; 1,954; 2,743 |
+| At 40 s | 1,694; 1,802; 2,041 | 3,053; 2,645; 2,623 |
+| Nodes' CPU for a commit and its load from 15 s on, ms | 9.5; 9.4; 8.6 | 4.6; 5.5; 4.5 |
+| Gave up | 1,573; 4,390; 1,758 | 149; 244; 62 |
+
+The options are every JVM's. On a machine with 125 GB, `waybill --version` now takes 100 MB more, for the collector's tables, and 0.54 to 0.74 s where it took 0.55.
+
+## What was left
+
+| Option | Why not |
+| --- | --- |
+| An AOT cache (JEPs 483 and 515) | We had expected most from it. It stores classes and profiles but no code, so the compilers do the same work, and the node was no sooner at its speed. Its 95 MB suit one build of the JDK, so each installation would have to train its own. Ours was trained for 35 s at a light load, and a longer training was not tried |
+| Trap limits at 0, as in [set-aside/taking-over.md](set-aside/taking-over.md) | 16% more CPU at all times in our one start, and 5 to 10% there, to spare a recompilation that less inlining should halve. We did not measure a failover's recompilation again |
+| A warm-up on a catalog in memory | Not built. The work is the same tens of CPU-seconds, during which the node would serve nothing, and every test's cluster would pay or need a switch. It would leave Raft and the store cold, and teach the compiler the wrong classes for the ledger. A returning node's small first share of the tables is a warm-up on the right code |
+| Another collector | Not tried again. [set-aside/event-loops.md](set-aside/event-loops.md) has ZGC, and in our profiles G1 took under 2% once warm. Compact object headers were on already |
+
+The floor is a JVM that has to compile: about 25 CPU-seconds for that, and as much again in slow code meanwhile. Only compiled code that outlives the process would remove it.
