@@ -313,6 +313,32 @@ class HalfRunsTest extends OnOneTable {
     }
 
     @Test
+    void aRunOfOneSnapshotIsDoneThoughItExpiredWhileItsPickWasOnTheWay() {
+        isDone(pickAsItExpires(1), table.currentSnapshot().snapshotId());
+    }
+
+    @Test
+    void aRunWhoseLastSnapshotExpiredWhileItsPickWasOnTheWayIsNotDone() {
+        assertCannotTell(pickAsItExpires(2));
+    }
+
+    /** Picks only the last of a run's snapshots, and returns the rerun. */
+    private Reply pickAsItExpires(int snapshots) {
+        table.newAppend().commit();
+        long last = land(Prepared.of(
+                        table, draft -> IntStream.range(0, snapshots).forEach(_ -> append(draft, 1, "audit"))))
+                .snapshot()
+                .snapshotId();
+        table.newAppend().commit();
+        table.manageSnapshots().removeBranch("audit").commit();
+        Prepared pick = Prepared.of(
+                table, draft -> draft.manageSnapshots().cherrypick(last).commit());
+        expire(List.of(last));
+        land(pick);
+        return run(1);
+    }
+
+    @Test
     void aPartThatAnEarlierReleaseDidNotRecordIsNotMadeTwice() {
         Snapshot last = inTwoSnapshots(1);
         forgetRecords("in part");

@@ -73,10 +73,13 @@ final class RunRule {
 
     /** The {@linkplain Run#piece pieces} to record for a snapshot that brings these runs by a cherry-pick. */
     List<Run> piecesOf(Map<String, String> summary, List<Run> picked) {
-        SnapshotInfo source = table.snapshot(Repeats.sourceIdIn(summary));
+        Long sourceId = Repeats.sourceIdIn(summary);
+        SnapshotInfo source = table.snapshot(sourceId);
+        // The source may expire while its pick is on the way.
+        boolean expiredAsFirst = sourceId != null && source == null && table.beganItsCommit(sourceId);
         return picked.stream()
                 .filter(run -> run.kind() == Run.Kind.WRITER && !run.isPart())
-                .filter(run -> mayHaveParts(run) || mayContinue(run, source))
+                .filter(run -> mayHaveParts(run) || (!expiredAsFirst && mayContinue(run, source)))
                 .map(Run::piece)
                 .toList();
     }
