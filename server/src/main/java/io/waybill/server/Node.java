@@ -2,6 +2,7 @@ package io.waybill.server;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
@@ -221,7 +222,7 @@ public final class Node implements AutoCloseable {
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
         Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
-        repeat(SWEEP_PAUSE, () -> catalog.standBy(liveness::isNextOwner));
+        standBy();
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
 
@@ -237,6 +238,16 @@ public final class Node implements AutoCloseable {
                         repeat(pause, work);
                     }
                 }));
+    }
+
+    /** The first pass comes as soon as the node serves, since the others are about to hand its tables back. */
+    private void standBy() {
+        RateLimiter passes = RateLimiter.create(1.0 / SWEEP_PAUSE.toSeconds());
+        repeat(NEGOTIATION_PAUSE, () -> {
+            if (passes.tryAcquire()) {
+                catalog.standBy(liveness::isFirstOrNextOwner);
+            }
+        });
     }
 
     private void negotiateFormat() {

@@ -102,12 +102,20 @@ public final class Liveness implements AutoCloseable {
         return !nodes.isEmpty() && Ownership.ownerOf(table, nodes, this::weight).equals(self);
     }
 
-    /** Whether a table is another node's, and would come to this one if that node failed. */
-    public boolean isNextOwner(TableIdentifier table) {
-        Set<String> nodes = new HashSet<>(live);
-        return nodes.size() > 1
-                && nodes.remove(Ownership.ownerOf(table, nodes, this::weight))
-                && Ownership.ownerOf(table, nodes, this::weight).equals(self);
+    /**
+     * Whether a table is this node's in a healthy cluster, or would be if its owner failed. It ignores who is live, so that
+     * a failure starts no further work, and a node that has just come back prepares for its own tables.
+     */
+    public boolean isFirstOrNextOwner(TableIdentifier table) {
+        Set<String> nodes = new HashSet<>(members.get());
+        for (int rank = 0; rank < 2 && nodes.contains(self); rank++) {
+            String owner = Ownership.ownerOf(table, nodes);
+            if (owner.equals(self)) {
+                return true;
+            }
+            nodes.remove(owner);
+        }
+        return false;
     }
 
     public boolean isServing() {
