@@ -472,7 +472,8 @@ components:
               uri: { type: string, format: uri }
               voter: { type: boolean }
               live: { type: boolean, description: Tables are owned by the live nodes. }
-              weight: { type: integer, minimum: 1, maximum: 100, description: A live node owns tables in proportion to it. }
+              weight: { type: integer, minimum: 0, maximum: 100, description: A live node owns tables in proportion to it. }
+              delay-ms: { type: integer, minimum: 0, description: "How long the node's dry run of a commit takes, or 0 if that is not known." }
 
     Error:
       type: object

@@ -12,11 +12,14 @@ import org.apache.iceberg.catalog.TableIdentifier;
  * comes, goes or changes its weight moves no table between two others.
  */
 public final class Ownership {
-    /** The weight of a node that is not short of CPU. */
+    /** The weight of a node that serves as well as the others. */
     public static final int FULL_WEIGHT = 100;
 
     /** The owner of this name, which is no table's, prepares every transaction on several tables. */
     public static final TableIdentifier TRANSACTIONS = TableIdentifier.of("transactions");
+
+    /** What a weight of 0 counts as, so that nodes which all have none still share the tables. */
+    private static final double NO_WEIGHT = 0x1p-100;
 
     private Ownership() {}
 
@@ -30,7 +33,7 @@ public final class Ownership {
         long name = (long) Arrays.hashCode(table.namespace().levels()) << 32
                 ^ table.name().hashCode();
         return Collections.max(
-                nodeIds, Comparator.comparingDouble(node -> Math.log(draw(name, node)) / weights.applyAsInt(node)));
+                nodeIds, Comparator.comparingDouble(node -> Math.log(draw(name, node)) / Math.max(weights.applyAsInt(node), NO_WEIGHT)));
     }
 
     /** Uniform between 0 and 1. */

@@ -1,5 +1,6 @@
 package io.waybill.server;
 
+import io.waybill.server.routing.DryRun;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -112,6 +113,8 @@ public final class Node implements AutoCloseable {
 
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
         admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
+        liveness.watchSpeed(
+                new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)), raft.membership()::handOver);
         router = new Router(
                 liveness,
                 catalog::routeOf,

@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft;
 
+import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Comparator.comparing;
 
@@ -87,13 +88,14 @@ public final class Membership {
         await(() -> member.equals(leadership.leaderInTouch()), id + " has not taken over");
     }
 
-    /** If this node leads, passes that to the voter that is furthest on, and waits a moment for it to take over. */
-    void handOver() {
+    /** If this node leads, passes that to the eligible voter that is furthest on, and waits a moment for it to take over. */
+    public void handOver(Predicate<String> eligible) {
         if (leadership.termLed() == 0) {
             return;
         }
         long term = leadership.term();
-        Survey.take(network, engine.roster().voters()).profiles().entrySet().stream()
+        List<Member> voters = engine.roster().voters().stream().filter(voter -> eligible.test(voter.id())).toList();
+        Survey.take(network, voters).profiles().entrySet().stream()
                 .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self()))
                 .max(comparing(voter -> voter.getValue().lastEntry()))
                 .filter(heir -> engine.node()

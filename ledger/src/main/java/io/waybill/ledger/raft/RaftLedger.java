@@ -177,6 +177,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         return replication.vouching.isVouching();
     }
 
+    /** Waits until this node has synced its log and applied what it knows to be committed. It asks no other node. */
+    public void awaitDisk() throws InterruptedException {
+        replication.awaitDisk();
+    }
+
     /** Never waits for the disk or the network. */
     public RaftStatus status() {
         return replication.status();
@@ -237,7 +242,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     @Override
     public void close() {
         if (status().ready()) {
-            replication.membership.handOver();
+            replication.membership.handOver(_ -> true);
         }
         replication.stopVouching();
         crash();

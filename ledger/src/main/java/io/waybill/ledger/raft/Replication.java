@@ -175,6 +175,14 @@ final class Replication implements AutoCloseable {
                 problemWithReads());
     }
 
+    void awaitDisk() throws InterruptedException {
+        long committed = engine.commitIndex();
+        engine.flush();
+        for (long millis = 1; applyLag.applied().getIndex() < committed; millis++) {
+            Thread.sleep(millis);
+        }
+    }
+
     /** Closes this node's note if storage answers soon, so that its next start needs no other voter. */
     void stopVouching() {
         vouching.stop();

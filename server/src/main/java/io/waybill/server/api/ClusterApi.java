@@ -1,5 +1,7 @@
 package io.waybill.server.api;
 
+import io.waybill.protocol.Ownership;
+import com.google.common.primitives.Ints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -47,7 +49,7 @@ public final class ClusterApi {
     public List<Route> routes() {
         return List.of(
                 Route.instant("GET /livez", Access.ANYONE, _ -> Reply.json(object().put("live", true))),
-                Route.instant("GET /readyz", Access.ANYONE, _ -> readiness()),
+                Route.instant("GET /readyz", Access.ANYONE, this::readiness),
                 Route.instant("GET /v1/nodes", Access.READER, _ -> nodes()),
                 Route.admin("GET /v1/admin/status", _ -> status()),
                 Route.admin("GET /v1/admin/hashes", _ -> JsonUtil.mapper().valueToTree(ledger.replicaHashes())),
@@ -103,8 +105,16 @@ public final class ClusterApi {
                                 : "This node is catching up or stopping");
     }
 
-    private Reply readiness() {
+    private Reply readiness(Call call) {
+        Integer leastWeight = Ints.tryParse(call.query().getOrDefault("min-weight", "0"));
+        if (leastWeight == null || leastWeight < 0 || leastWeight > Ownership.FULL_WEIGHT) {
+            return Reply.error(Problem.BAD_REQUEST, "min-weight is a whole number from 0 to " + Ownership.FULL_WEIGHT);
+        }
         String problem = health().problem();
+        int weight = liveness.weight(self);
+        if (problem == null && weight < leastWeight) {
+            problem = "This node is slow or has just come back, and its weight is " + weight;
+        }
         return problem == null ? Reply.json(object().put("ready", true)) : Reply.error(Problem.UNAVAILABLE, problem);
     }
 
@@ -118,7 +128,8 @@ public final class ClusterApi {
                     .put("uri", uriOf.apply(member).toString())
                     .put("voter", status.roster().voters().contains(member))
                     .put("live", liveness.live().contains(member.id()))
-                    .put("weight", liveness.weight(member.id()));
+                    .put("weight", liveness.weight(member.id()))
+.put("delay-ms", liveness.delay(member.id()).toMillis());
         }
         return Reply.json(body);
     }

@@ -45,6 +45,11 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
         return Duration.ofNanos(System.nanoTime() - succeededAt);
     }
 
+    /** Reads a probe back, on the caller's thread. */
+    public void read() {
+        var _ = storage.read(name(0));
+    }
+
     @Override
     public void bindTo(MeterRegistry registry) {
         Gauge.builder("waybill.storage.silence.seconds", () -> silence().toMillis() / 1e3)
@@ -60,9 +65,13 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
         thread.shutdownNow();
     }
 
+    private String name(long probe) {
+        return "probes/" + self + "~" + probe % NAMES;
+    }
+
     private void probe() {
         long start = System.nanoTime();
-        String name = "probes/" + self + "~" + probes++ % NAMES;
+        String name = name(probes++);
         try {
             byte[] written = new byte[1];
             storage.write(name, written);

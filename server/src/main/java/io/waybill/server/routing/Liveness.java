@@ -1,5 +1,10 @@
 package io.waybill.server.routing;
 
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import java.util.concurrent.CountDownLatch;
+import java.util.List;
+import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.ledger.Messenger;
@@ -23,11 +28,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** This node's opinion of which nodes should own tables. A wrong opinion costs time, never a right answer. */
+/**
+ * This node's opinion of which nodes should own tables: those that answer and serve, by the weights that they ask for. It
+ * renews that, and its own {@link Share}, once a tick. A wrong opinion costs time, never a right answer.
+ */
 public final class Liveness implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Liveness.class);
-    private static final long TICK_MILLIS = 100;
-    private static final long WEIGH_EVERY_MILLIS = 1000;
+    private static final long TICK_MILLIS = Canary.TICK.toMillis();
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
 
@@ -35,6 +42,9 @@ public final class Liveness implements AutoCloseable {
 
     /** The nodes notice an outage for all, and its end, at different times, and one that starts in it takes as long. */
     private static final Duration LONGEST_DOUBT_ALONE = Duration.ofSeconds(5);
+
+    /** The log takes nothing during a handover, so one that fails is not tried again at once. */
+    private static final Duration BETWEEN_HANDOVERS = Duration.ofSeconds(5);
 
     /** Requests that this node works on as their owner. */
     final Waiting servedHere = new Waiting();
@@ -48,6 +58,7 @@ public final class Liveness implements AutoCloseable {
             Thread.ofPlatform().name("liveness").daemon().factory());
 
     private final Meter meter = new Meter();
+    private final Share share = new Share(new Canary(this::startDryRun));
     private final String self;
     private final Supplier<Set<String>> members;
     private final Messenger messenger;
@@ -57,6 +68,10 @@ public final class Liveness implements AutoCloseable {
     private volatile boolean leaving;
     private volatile boolean aloneWithoutStorage;
     private volatile Supplier<Duration> storageSilence = () -> Duration.ZERO;
+    private volatile @Nullable DryRun dryRun;
+    private volatile Consumer<Predicate<String>> handOver = _ -> {};
+    private volatile long tickedAt = System.nanoTime();
+    private long ticksUntilHandover;
     private long ticksOutOfTouch;
     private long ticksDoubtingAlone;
 
@@ -74,14 +89,24 @@ public final class Liveness implements AutoCloseable {
         storageSilence = silence;
     }
 
+    /**
+     * Has this node give up its tables while its dry runs take much longer than the other nodes'.
+     *
+     * @param handOver passes the leadership to a node that is eligible, if this node has it
+     */
+    public void watchSpeed(DryRun dryRun, Consumer<Predicate<String>> handOver) {
+        this.dryRun = dryRun;
+        this.handOver = handOver;
+    }
+
     public boolean isAloneWithoutStorage() {
         return aloneWithoutStorage;
     }
 
     public void start() {
-        messenger.answer(Messenger.Kind.PING, _ -> completedFuture(Wire.pack(new Report(state(), load))));
+        tickedAt = System.nanoTime();
+        messenger.answer(Messenger.Kind.PING, _ -> completedFuture(Wire.pack(new Report(state(), currentLoad()))));
         repeat(this::tick, TICK_MILLIS);
-        repeat(this::weigh, WEIGH_EVERY_MILLIS);
     }
 
     @Override
@@ -95,6 +120,11 @@ public final class Liveness implements AutoCloseable {
 
     public int weight(String id) {
         return loadOf(id).weight();
+    }
+
+    /** How long a node's dry runs take, or zero if that is not known. */
+    public Duration delay(String id) {
+        return Duration.ofNanos(loadOf(id).delayNanos());
     }
 
     public boolean owns(TableIdentifier table) {
@@ -163,10 +193,9 @@ public final class Liveness implements AutoCloseable {
         follow(members.get());
         Map<String, State> states = new HashMap<>();
         detectors.forEach((id, detector) -> states.put(id, detector.tick()));
-        if (load.seconds() == 0) {
-            load = Load.joining(peers.values().stream().map(Peer::load).toList());
-        }
-        state = states.getOrDefault(self, State.WAITING);
+        State own = states.getOrDefault(self, State.WAITING);
+        weigh(own, states);
+        state = own;
         boolean doubtsAlone =
                 doubtsStorage() && peers.keySet().stream().anyMatch(id -> states.get(id) == State.SERVING);
         ticksDoubtingAlone = doubtsAlone ? ticksDoubtingAlone + 1 : 0;
@@ -178,17 +207,60 @@ public final class Liveness implements AutoCloseable {
                 judged.add(id);
             }
         });
+        if (judged.stream().anyMatch(id -> weight(id) > 0)) {
+            judged.removeIf(id -> weight(id) == 0);
+        }
         if (!judged.equals(live)) {
             LOG.info("Tables are now owned by {}", judged);
             live = Set.copyOf(judged);
         }
         releaseWaiting();
+        handOverIfSlow();
     }
 
-    private void weigh() {
-        if (isServing()) {
-            load = load.next(meter.read(), live.stream().map(this::loadOf).toList());
+    private void weigh(State own, Map<String, State> states) {
+        List<Load> others = peers.entrySet().stream()
+                .filter(peer -> states.get(peer.getKey()) != State.GONE)
+                .map(peer -> peer.getValue().load())
+                .toList();
+        Load before = load;
+        load = share.tick(System.nanoTime(), own.serves(), meter.read(), others);
+        if (load.weight() == 0 && before.weight() > 0) {
+            LOG.warn("This node gives up its tables: its dry runs take {} ms, much longer than the others'", delay(self).toMillis());
         }
+        tickedAt = System.nanoTime();
+    }
+
+    private void handOverIfSlow() {
+        if (--ticksUntilHandover > 0 || load.weight() > 0) {
+            return;
+        }
+        Set<String> heirs = Set.copyOf(Sets.filter(live, id -> weight(id) >= Share.BUSY_WEIGHT));
+        if (!heirs.isEmpty()) {
+            ticksUntilHandover = BETWEEN_HANDOVERS.dividedBy(Canary.TICK);
+            // A virtual thread would wait for a core behind the requests.
+            Thread.ofPlatform().name("handover").daemon().start(() -> handOver.accept(heirs::contains));
+        }
+    }
+
+    private Canary.Run startDryRun() {
+        DryRun run = dryRun;
+        return run == null || peers.isEmpty() ? Canary.Run.endedAt(System.nanoTime()) : run.start(this::awaitMajority);
+    }
+
+    /** Waits for the nearer half of the other nodes, so that a slow link counts against the node whose links are all slow. */
+    private void awaitMajority() throws InterruptedException {
+        long answering = live.stream().filter(peers::containsKey).count();
+        CountDownLatch answers = new CountDownLatch((int) Math.max(1, Math.ceilDiv(answering, 2)));
+        peers.values().forEach(peer -> {
+            var _ = peer.echo().thenRun(answers::countDown);
+        });
+        answers.await();
+    }
+
+    private Load currentLoad() {
+        long overdue = System.nanoTime() - tickedAt - Canary.TICK.toNanos();
+        return load.overdueBy(overdue);
     }
 
     private Load loadOf(String id) {

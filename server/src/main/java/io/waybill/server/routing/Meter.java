@@ -2,19 +2,35 @@ package io.waybill.server.routing;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
-/** What the machine and this JVM's compilers have done since the last reading. */
+/** The CPU that this process has used over about the last half second. {@link Liveness} reads it once a tick. */
 final class Meter {
-    private long compiledMillis;
+    /** A process that stood still for so long served nobody, even if its collector used every core. */
+    private static final Duration STANDSTILL = Duration.ofMillis(500);
 
-    /** @param busyPercent 0 if the system cannot say */
-    record Reading(double busyPercent, long compileMillis) {}
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    /** Cores that are taken from the process later are missed, so they are counted once. */
+    private final int cores = Math.min(
+            Runtime.getRuntime().availableProcessors(),
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism());
+
+    private long usedNanos = system.getProcessCpuTime();
+    private long readAt = System.nanoTime();
+    private double used;
+
+    /** Both are in cores. */
+    record Reading(double used, int available) {}
 
     Reading read() {
-        double share =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
-        long before = compiledMillis;
-        compiledMillis = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
-        return new Reading(share > 0 ? 100 * share : 0, compiledMillis - before);
+        long now = System.nanoTime();
+        long total = system.getProcessCpuTime();
+        double window = (double) STANDSTILL.toNanos();
+        double replaced = (now - readAt) / window;
+        used = replaced > 1 ? 0 : used * (1 - replaced) + (total - usedNanos) / window;
+        usedNanos = total;
+        readAt = now;
+        return new Reading(used, cores);
     }
 }

@@ -33,15 +33,20 @@ final class Peer {
     }
 
     CompletableFuture<FailureDetector.State> ping() {
-        CompletableFuture<FailureDetector.State> answer = messenger
-                .ask(id, Kind.PING, new byte[0])
+        CompletableFuture<FailureDetector.State> answer = echo()
                 .thenApply(packed -> {
                     Report report = Wire.report(packed);
                     load = report.load();
                     return report.state();
                 });
-        var _ = answer.whenComplete((state, _) -> leaving = state == FailureDetector.State.GONE);
+        var _ = answer.whenComplete((state, failure) ->
+ leaving = failure == null && (state == FailureDetector.State.GONE || load.weight() == 0));
         return answer;
+    }
+
+    /** Completes once it has answered a message that takes it no work. */
+    CompletableFuture<byte[]> echo() {
+        return messenger.ask(id, Kind.PING, new byte[0]);
     }
 
     /** Whether it has itself said that it gives up its tables, and still answers. */

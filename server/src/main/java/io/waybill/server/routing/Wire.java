@@ -184,17 +184,23 @@ final class Wire {
         return new Packer()
                 .tag(FORMAT)
                 .text(report.state().name())
-                .fixed(Double.doubleToLongBits(load.busyPercent()))
+                // How busy the machine is, in percent. A node of 6335daf would shed tables to one that claimed less.
+                .fixed(Double.doubleToLongBits(100))
                 .number(load.weight())
                 .number(load.seconds())
+                .number(load.delayNanos())
+                .number(load.millicores())
                 .pack();
     }
 
     static Report report(byte[] packed) {
         Unpacker in = open(packed);
-        return new Report(
-                FailureDetector.State.valueOf(in.text()),
-                new Load(Double.longBitsToDouble(in.fixed()), in.count(), in.count()));
+        FailureDetector.State state = FailureDetector.State.valueOf(in.text());
+        var _ = in.fixed();
+        int weight = in.count();
+        int seconds = in.count();
+        Load load = in.hasMore() ? new Load(weight, seconds, in.number(), in.count()) : new Load(weight, seconds, 0, 0);
+        return new Report(state, load);
     }
 
     private static Unpacker open(byte[] packed) {

@@ -39,71 +39,13 @@ class WeightsTest {
     }
 
     @Test
-    void aSlowMachineShedsTablesUntilItHasCpuToSpare() {
-        Load[] loads = settle(180, 0.5, 1, 1);
-
-        assertThat(loads[0].weight()).isBetween(45, 70);
-        assertThat(loads).allMatch(load -> load.busyPercent() < 88);
-    }
-
-    @Test
-    void nothingMovesWhileEveryMachineHasCpuToSpare() {
-        assertThat(settle(90, 0.5, 1, 1)).allMatch(load -> load.weight() == FULL_WEIGHT);
-    }
-
-    @Test
-    void nothingMovesWhenAllAreEquallyOverloaded() {
-        assertThat(settle(900, 1, 1, 1)).allMatch(load -> load.weight() == FULL_WEIGHT);
-    }
-
-    @Test
-    void aNodeThatIsStillCompilingGrowsOnlyOnAMachineWithCpuToSpare() {
-        Load crowded = new Load(90, 20, 10);
-        Load roomy = new Load(30, 20, 10);
-
-        assertThat(crowded.next(new Meter.Reading(90, 2000), List.of(crowded)).weight())
-                .isEqualTo(20);
-        assertThat(roomy.next(new Meter.Reading(30, 2000), List.of(roomy)).weight())
-                .isGreaterThan(20);
-    }
-
-    @Test
-    void aLateNodeStartsSmallAndGrowsEvenAmongCrowdedMachines() {
-        Load old = new Load(90, FULL_WEIGHT, 600);
-        Load load = Load.joining(List.of(old, old));
-        assertThat(load.weight()).isLessThan(10);
-
-        for (int second = 0; second < 50; second++) {
-            load = load.next(new Meter.Reading(90, 0), List.of(old, old, load));
-        }
-        assertThat(load.weight()).isEqualTo(FULL_WEIGHT);
-    }
-
-    @Test
-    void nodesThatStartTogetherStartInFull() {
-        assertThat(Load.joining(List.of(Load.NEW, new Load(90, FULL_WEIGHT, 3))).weight())
-                .isEqualTo(FULL_WEIGHT);
+    void aNodeWithoutWeightOwnsTablesOnlyIfNoNodeHasAny() {
+        assertThat(TABLES)
+                .noneMatch(table -> Ownership.ownerOf(table, NODES, node -> node.equals("a") ? 0 : 1).equals("a"))
+                .allMatch(table -> Ownership.ownerOf(table, NODES, _ -> 0).equals(Ownership.ownerOf(table, NODES)));
     }
 
     private static int halvingA(String node) {
         return node.equals("a") ? FULL_WEIGHT / 2 : FULL_WEIGHT;
-    }
-
-    /** A minute of steady work, in percent of a machine of speed 1, with noisy readings. */
-    private static Load[] settle(double work, double... speeds) {
-        Random noise = new Random(1);
-        Load[] loads = new Load[speeds.length];
-        Arrays.fill(loads, Load.NEW);
-        for (int second = 0; second < 60; second++) {
-            double perWeight =
-                    work / Arrays.stream(loads).mapToInt(Load::weight).sum();
-            int[] busy = IntStream.range(0, loads.length)
-                    .map(node ->
-                            (int) Math.min(97, perWeight * loads[node].weight() / speeds[node]) + noise.nextInt(-4, 4))
-                    .toArray();
-            List<Load> all = List.of(loads);
-            Arrays.setAll(loads, node -> loads[node].next(new Meter.Reading(busy[node], 0), all));
-        }
-        return loads;
     }
 }

@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /**
- * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready,
- * and a refused connection goes straight to the next.
+ * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
+ * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next.
  */
 public final class Balancer implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
@@ -22,6 +22,7 @@ public final class Balancer implements AutoCloseable {
 
     private final List<URI> nodes;
     private final Set<URI> down = ConcurrentHashMap.newKeySet();
+    private final Set<URI> slow = ConcurrentHashMap.newKeySet();
     private final Connections checks;
     private volatile boolean closed;
 
@@ -29,7 +30,10 @@ public final class Balancer implements AutoCloseable {
         this.nodes = nodes;
         this.checks = new Connections(vertx, 2, CHECK_TIMEOUT_MILLIS);
         if (nodes.size() > 1) {
-            nodes.forEach(node -> Thread.startVirtualThread(() -> watch(node)));
+            for (URI node : nodes) {
+                Thread.startVirtualThread(() -> watch(node, "readyz", down));
+                Thread.startVirtualThread(() -> watch(node, "readyz?min-weight=50", slow));
+            }
         }
     }
 
@@ -49,19 +53,21 @@ public final class Balancer implements AutoCloseable {
 
     private URI pick(int worker) {
         URI own = nodes.get(worker % nodes.size());
-        if (!down.contains(own)) {
+        if (!down.contains(own) && !slow.contains(own)) {
             return own;
         }
         List<URI> up = nodes.stream().filter(node -> !down.contains(node)).toList();
-        return up.isEmpty() ? own : up.get(worker / nodes.size() % up.size());
+        List<URI> prompt = up.stream().filter(node -> !slow.contains(node)).toList();
+        List<URI> best = prompt.isEmpty() ? up : prompt;
+        return best.isEmpty() || best.contains(own) ? own : best.get(worker / nodes.size() % best.size());
     }
 
-    private void watch(URI node) {
+    private void watch(URI node, String check, Set<URI> failing) {
         while (!closed) {
-            if (checks.send(HttpMethod.GET, node, "readyz", Map.of(), null).isFinal()) {
-                down.remove(node);
+            if (checks.send(HttpMethod.GET, node, check, Map.of(), null).isFinal()) {
+                failing.remove(node);
             } else {
-                down.add(node);
+                failing.add(node);
             }
             sleepUninterruptibly(CHECK_INTERVAL);
         }

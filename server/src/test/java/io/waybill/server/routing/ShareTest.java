@@ -1,0 +1,193 @@
+package io.waybill.server.routing;
+
+import static io.waybill.protocol.Ownership.FULL_WEIGHT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.server.routing.ClusterModel.Node;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ShareTest {
+    private static final int SEEDS = Integer.getInteger("seeds", 10);
+
+    enum Trouble {
+        SHORT_OF_CPU,
+        SHORT_PAUSES,
+        LONG_PAUSES,
+        SLOW_LINK,
+        SLOW_STORAGE,
+        CRAWLING_STORAGE;
+
+        void afflict(Node node) {
+            switch (this) {
+                case SHORT_OF_CPU -> node.cores = 0.25;
+                case SHORT_PAUSES -> node.pausedAt = millis -> millis % 400 < 300;
+                case LONG_PAUSES -> node.pausedAt = millis -> millis % 3000 < 2000;
+                case SLOW_LINK -> node.extraMillis = 200;
+                case SLOW_STORAGE -> node.storageMedianMillis = 500;
+                case CRAWLING_STORAGE -> node.extraMillis = 8000;
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aSlowNodeGivesUpItsTablesWithinThreeSecondsAndTheOthersKeepTheirs(Trouble trouble) {
+        forEachSeed((cluster, node) -> {
+            trouble.afflict(node);
+            cluster.run(3);
+
+            assertThat(node.weight()).isZero();
+            assertThat(lowestOf(cluster.nodes.subList(1, 3))).isEqualTo(FULL_WEIGHT);
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SHORT_OF_CPU")
+    void aNodeThatIsSlowEvenWithoutTablesTakesNoneBack(Trouble trouble) {
+        forEachSeed((cluster, node) -> {
+            trouble.afflict(node);
+            cluster.run(3);
+            cluster.run(120);
+
+            assertThat(node.highest).isZero();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void troubleThatAllNodesShareMovesNothing(Trouble trouble) {
+        forEachSeed((cluster, _) -> {
+            cluster.nodes.forEach(trouble::afflict);
+            cluster.run(60);
+            assertThat(lowestOf(cluster.nodes)).isEqualTo(FULL_WEIGHT);
+
+            cluster.nodes.forEach(ShareTest::heal);
+            cluster.run(30);
+            assertThat(lowestOf(cluster.nodes)).isEqualTo(FULL_WEIGHT);
+        });
+    }
+
+    @Test
+    void theTailOfStorageAndCollectionsMoveNothingInTenMinutes() {
+        forEachSeed((cluster, node) -> {
+            node.pausedAt = millis -> millis % 3000 < 150;
+            cluster.run(600);
+
+            assertThat(lowestOf(cluster.nodes)).isEqualTo(FULL_WEIGHT);
+        });
+    }
+
+    @Test
+    void aHealedNodeEarnsItsTablesBackGradually() {
+        assertReturnsGradually(Trouble.SLOW_STORAGE::afflict, ShareTest::heal);
+    }
+
+    @Test
+    void aRestartedNodeEarnsItsTablesBackGradually() {
+        assertReturnsGradually(node -> node.dead = true, Node::restart);
+    }
+
+    @Test
+    void aNodeThatWasCutOffEarnsItsTablesBackGradually() {
+        assertReturnsGradually(node -> node.cutOff = true, node -> node.cutOff = false);
+    }
+
+    @Test
+    void aNodeThatIsSlowOnlyUnderLoadTriesAgainAboutOnceAMinute() {
+        forEachSeed((cluster, node) -> {
+            Trouble.SHORT_OF_CPU.afflict(node);
+            cluster.run(180);
+            cluster.run(300);
+
+            assertThat(node.falls).isBetween(1, 5);
+            assertThat(node.highest).isLessThan(15);
+        });
+    }
+
+    @Test
+    void theOwnerOfATableThatTakesAllItsCoresKeepsHalfItsWeight() {
+        forEachSeed((cluster, node) -> {
+            node.heavyTable = node.cores;
+            cluster.run(120);
+
+            assertThat(node.lowest).isEqualTo(FULL_WEIGHT / 2);
+        });
+    }
+
+    @Test
+    void unequalSurvivorsWithBarelyEnoughCoresShareTheWorkAndDrainTheirQueues() {
+        forEachSeed((cluster, node) -> {
+            cluster.work = 13.5;
+            node.cores = 6.2;
+            cluster.nodes.getLast().dead = true;
+            cluster.run(30);
+
+            assertThat(lowestOf(cluster.nodes)).isGreaterThanOrEqualTo(FULL_WEIGHT / 2);
+            assertThat(cluster.nodes).allSatisfy(any -> assertThat(any.queueMillis).isLessThan(500));
+        });
+    }
+
+    @Test
+    void aSomewhatSlowNodeTakesTablesBackWhenTheOthersCannotCarryThem() {
+        forEachSeed((cluster, node) -> {
+            Trouble.SLOW_LINK.afflict(node);
+            cluster.run(10);
+            cluster.work = 20;
+            cluster.run(30);
+
+            assertThat(node.highest).isGreaterThan(50);
+        });
+    }
+
+    @Test
+    void twoSlowNodesOfFiveBothGiveUpTheirTables() {
+        ClusterModel cluster = new ClusterModel(5, 1);
+        Trouble.SLOW_STORAGE.afflict(cluster.nodes.get(0));
+        Trouble.SHORT_OF_CPU.afflict(cluster.nodes.get(1));
+        cluster.run(3);
+
+        assertThat(cluster.nodes).extracting(Node::weight).containsExactly(0, 0, 100, 100, 100);
+    }
+
+    private static void assertReturnsGradually(Consumer<Node> fault, Consumer<Node> repair) {
+        forEachSeed((cluster, node) -> {
+            fault.accept(node);
+            cluster.run(30);
+            repair.accept(node);
+            cluster.run(5);
+            assertThat(node.highest).isLessThan(20);
+
+            cluster.run(30);
+            assertThat(node.weight()).isEqualTo(FULL_WEIGHT);
+            assertThat(node.falls).isZero();
+        });
+    }
+
+    private static void heal(Node node) {
+        node.cores = 8;
+        node.pausedAt = _ -> false;
+        node.extraMillis = 0;
+        node.storageMedianMillis = 25;
+    }
+
+    private static int lowestOf(List<Node> nodes) {
+        return nodes.stream().mapToInt(node -> node.lowest).min().orElseThrow();
+    }
+
+    /** Gives the check a cluster of three, and the first of its nodes. */
+    private static void forEachSeed(BiConsumer<ClusterModel, Node> check) {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ClusterModel cluster = new ClusterModel(3, seed);
+            try {
+                check.accept(cluster, cluster.nodes.getFirst());
+            } catch (AssertionError e) {
+                throw new AssertionError("With seed " + seed + ": " + e.getMessage(), e);
+            }
+        }
+    }
+}
