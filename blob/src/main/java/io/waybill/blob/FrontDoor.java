@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.json.JsonObject;
 import java.io.IOException;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -30,6 +31,7 @@ final class FrontDoor implements Handler<HttpServerRequest> {
 
     private final RequestCounts requests = new RequestCounts();
     private volatile Quotas quotas = new Quotas(Conditions.HEALTHY);
+    private volatile Map<String, Integer> extraMillisByCaller = Map.of();
 
     FrontDoor(Vertx vertx, Backend api, ConnectionLimit connections) {
         this.connections = connections;
@@ -54,19 +56,23 @@ final class FrontDoor implements Handler<HttpServerRequest> {
             send(http, S3Error.tooLarge(Intake.MAX_BODY_BYTES).toReply());
         } else if (http.path().equals("/_control")) {
             send(http, control(http));
+        } else if (http.path().equals("/_control/delay") && http.method().equals(HttpMethod.PUT)) {
+            send(http, delayOneCaller(http));
         } else {
             receive(http);
         }
     }
 
     private void receive(HttpServerRequest http) {
-        requests.add(http.method().name(), http.getHeader("authorization"));
+        String caller = RequestCounts.callerOf(http.getHeader("authorization"));
+        requests.add(http.method().name(), caller);
         if (http.headers().contains("expect", "100-continue", true)) {
             http.response().writeContinue();
         }
         Intake body = new Intake(bodyBudget);
         http.handler(body::add).exceptionHandler(_ -> body.release()).endHandler(_ -> {
-            long delayMs = quotas.conditions().drawDelayMs(ThreadLocalRandom.current());
+            long delayMs = quotas.conditions().drawDelayMs(ThreadLocalRandom.current())
+                    + extraMillisByCaller.getOrDefault(caller, 0);
             if (delayMs == 0) {
                 answer(http, body);
             } else {
@@ -121,6 +127,17 @@ final class FrontDoor implements Handler<HttpServerRequest> {
                 .put("refused-connections", connections.refused());
         return response ->
                 response.putHeader("content-type", "application/json").end(status.encode() + "\n");
+    }
+
+    private Reply delayOneCaller(HttpServerRequest http) {
+        String caller = http.getParam("access-key");
+        Integer millis = Ints.tryParse(http.getParam("ms", ""));
+        if (caller == null || millis == null || millis < 0) {
+            return S3Error.invalid("Give an access-key, and ms as a whole number from 0")
+                    .toReply();
+        }
+        extraMillisByCaller = Map.of(caller, millis);
+        return response -> response.end();
     }
 
     private static void send(HttpServerRequest http, Reply reply) {

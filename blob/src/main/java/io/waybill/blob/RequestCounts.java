@@ -18,10 +18,15 @@ final class RequestCounts {
 
     private final Map<String, AtomicLongMap<String>> byCaller = new ConcurrentHashMap<>();
 
-    void add(String method, @Nullable String authorization) {
+    /** The access key with which a request was signed, or an empty string. */
+    static String callerOf(@Nullable String authorization) {
         Matcher key = ACCESS_KEY.matcher(authorization == null ? "" : authorization);
-        boolean named = key.find() && (byCaller.containsKey(key.group(1)) || byCaller.size() < MOST_CALLERS);
-        byCaller.computeIfAbsent(named ? key.group(1) : "", _ -> AtomicLongMap.create())
+        return key.find() ? key.group(1) : "";
+    }
+
+    void add(String method, String caller) {
+        boolean named = byCaller.containsKey(caller) || byCaller.size() < MOST_CALLERS;
+        byCaller.computeIfAbsent(named ? caller : "", _ -> AtomicLongMap.create())
                 .incrementAndGet(METHODS.contains(method) ? method : "other");
     }
 

@@ -33,7 +33,9 @@ public final class Ownership {
         long name = (long) Arrays.hashCode(table.namespace().levels()) << 32
                 ^ table.name().hashCode();
         return Collections.max(
-                nodeIds, Comparator.comparingDouble(node -> Math.log(draw(name, node)) / Math.max(weights.applyAsInt(node), NO_WEIGHT)));
+                nodeIds,
+                Comparator.comparingDouble(
+                        node -> Math.log(draw(name, node)) / Math.max(weights.applyAsInt(node), NO_WEIGHT)));
     }
 
     /** Uniform between 0 and 1. */

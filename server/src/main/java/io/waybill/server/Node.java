@@ -1,6 +1,5 @@
 package io.waybill.server;
 
-import io.waybill.server.routing.DryRun;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -34,6 +33,7 @@ import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
 import io.waybill.server.routing.Admission;
 import io.waybill.server.routing.Cores;
+import io.waybill.server.routing.DryRun;
 import io.waybill.server.routing.Liveness;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
@@ -114,7 +114,8 @@ public final class Node implements AutoCloseable {
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
         admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
         liveness.watchSpeed(
-                new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)), raft.membership()::handOver);
+                new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
+                raft.membership()::handOver);
         router = new Router(
                 liveness,
                 catalog::routeOf,

@@ -10,6 +10,7 @@ import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.Fault;
+import io.waybill.harness.faults.node.Slowdown;
 import io.waybill.harness.faults.node.Switches;
 import io.waybill.protocol.Ownership;
 import java.util.ArrayList;
@@ -30,11 +31,11 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
             LocalService victim = victim(fault.target(), ids);
             clock.sleepUntil(micros(fault.atSeconds()));
             double began = clock.micros() / 1e6;
-            begin(fault.action(), victim);
+            Runnable end = begin(fault.action(), victim);
             say.accept("%s of the %s, %s".formatted(spell(fault.action()), spell(fault.target()), victim));
             outages.add(new Outage(fault, began, victim.id(), ids));
             clock.sleepUntil(micros(Math.min(began + fault.forSeconds(), endSeconds)));
-            end(fault.action(), victim);
+            end.run();
             say.accept(victim + " is back");
         }
         clock.sleepUntil(micros(endSeconds));
@@ -50,25 +51,29 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
         return target == Fault.Target.LEADER ? leader : cluster.node(Ownership.ownerOf(layout.name(0), followers));
     }
 
-    private void begin(Fault.Action action, LocalService victim) {
-        switch (action) {
-            case KILL -> victim.kill();
-            case WIPE -> victim.wipe();
-            case PAUSE -> victim.pause();
-            case PARTITION ->
-                Switches.split(
-                        List.of(victim),
-                        cluster.nodes().stream()
-                                .filter(node -> !node.equals(victim))
-                                .toList());
-        }
+    /** Returns what ends the fault. */
+    private Runnable begin(Fault.Action action, LocalService victim) {
+        return switch (action) {
+            case KILL -> begin(victim::kill, victim::start);
+            case STOP -> begin(victim::stop, victim::start);
+            case WIPE -> begin(victim::wipe, victim::start);
+            case PAUSE -> begin(victim::pause, victim::resume);
+            case PARTITION -> begin(() -> cutOff(victim), () -> Switches.block(cluster.nodes(), List.of()));
+            case STUTTER -> Slowdown.STUTTER.begin(cluster, victim);
+            case STARVE -> Slowdown.STARVE.begin(cluster, victim);
+            case SLOW_STORAGE -> Slowdown.SLOW_STORAGE.begin(cluster, victim);
+            case SLOW_DISK -> Slowdown.SLOW_DISK.begin(cluster, victim);
+        };
     }
 
-    private void end(Fault.Action action, LocalService victim) {
-        switch (action) {
-            case KILL, WIPE -> victim.start();
-            case PAUSE -> victim.resume();
-            case PARTITION -> Switches.block(cluster.nodes(), List.of());
-        }
+    private static Runnable begin(Runnable fault, Runnable end) {
+        fault.run();
+        return end;
+    }
+
+    private void cutOff(LocalService victim) {
+        Switches.split(
+                List.of(victim),
+                cluster.nodes().stream().filter(node -> !node.equals(victim)).toList());
     }
 }

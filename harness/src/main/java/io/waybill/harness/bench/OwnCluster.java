@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -73,10 +74,11 @@ final class OwnCluster {
                 .toList();
     }
 
-    /** Production nodes, unless a partition needs the harness's. */
+    /** Production nodes, unless a fault needs the harness's. */
     private ClusterPlan plan(Path folder, Workload workload) {
-        boolean partitions = workload.faults().stream().anyMatch(fault -> fault.action() == Fault.Action.PARTITION);
-        ClusterPlan plan = partitions ? FaultyNode.plan(folder, PlantedBug.NONE) : LocalCluster.in(folder);
+        Set<Fault.Action> switched = Set.of(Fault.Action.PARTITION, Fault.Action.SLOW_STORAGE, Fault.Action.SLOW_DISK);
+        boolean faulty = workload.faults().stream().map(Fault::action).anyMatch(switched::contains);
+        ClusterPlan plan = faulty ? FaultyNode.plan(folder, PlantedBug.NONE) : LocalCluster.in(folder);
         config.forEach(plan::config);
         return plan.nodes(nodes).jvmOptions(jvmOptions.toArray(String[]::new));
     }

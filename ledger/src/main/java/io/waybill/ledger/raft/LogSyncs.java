@@ -6,6 +6,12 @@ import java.util.concurrent.atomic.LongAdder;
 public final class LogSyncs {
     private final LongAdder count = new LongAdder();
     private final LongAdder nanos = new LongAdder();
+    private volatile Runnable afterEach = () -> {};
+
+    /** Runs a task after each sync, before the sync counts. A fault test slows the disk with it. */
+    public void afterEach(Runnable task) {
+        afterEach = task;
+    }
 
     public long count() {
         return count.sum();
@@ -18,5 +24,6 @@ public final class LogSyncs {
     public void add(long tookNanos) {
         count.increment();
         nanos.add(tookNanos);
+        afterEach.run();
     }
 }

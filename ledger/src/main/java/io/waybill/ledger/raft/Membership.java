@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft;
 
-import java.util.function.Predicate;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Comparator.comparing;
 
@@ -17,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Changes who is in the cluster and who leads, from any node. Each call blocks, and can safely be repeated. It throws
@@ -94,7 +94,9 @@ public final class Membership {
             return;
         }
         long term = leadership.term();
-        List<Member> voters = engine.roster().voters().stream().filter(voter -> eligible.test(voter.id())).toList();
+        List<Member> voters = engine.roster().voters().stream()
+                .filter(voter -> eligible.test(voter.id()))
+                .toList();
         Survey.take(network, voters).profiles().entrySet().stream()
                 .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self()))
                 .max(comparing(voter -> voter.getValue().lastEntry()))

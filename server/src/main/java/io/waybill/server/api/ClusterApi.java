@@ -1,16 +1,16 @@
 package io.waybill.server.api;
 
-import io.waybill.protocol.Ownership;
-import com.google.common.primitives.Ints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.store.Backups;
 import io.waybill.protocol.Headers;
+import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Gate;
@@ -129,7 +129,7 @@ public final class ClusterApi {
                     .put("voter", status.roster().voters().contains(member))
                     .put("live", liveness.live().contains(member.id()))
                     .put("weight", liveness.weight(member.id()))
-.put("delay-ms", liveness.delay(member.id()).toMillis());
+                    .put("delay-ms", liveness.delay(member.id()).toMillis());
         }
         return Reply.json(body);
     }

@@ -1,6 +1,7 @@
 package io.waybill.server.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ final class Canary {
         private static long between(long start, CompletableFuture<Long> end, long now) {
             return end.isCompletedExceptionally()
                     ? LONGEST.toNanos()
-                    : Math.min(LONGEST.toNanos(), (end.state() == Future.State.SUCCESS ? end.resultNow() : now) - start);
+                    : Math.min(
+                            LONGEST.toNanos(), (end.state() == Future.State.SUCCESS ? end.resultNow() : now) - start);
         }
     }
 
@@ -104,7 +106,11 @@ final class Canary {
     }
 
     private long recent(ToLongFunction<Sample> figure) {
-        long[] sorted = samples.stream().filter(sample -> now - sample.dueAt - sample.delay(now) < RECENT.toNanos()).mapToLong(figure).sorted().toArray();
+        long[] sorted = samples.stream()
+                .filter(sample -> now - sample.dueAt - sample.delay(now) < RECENT.toNanos())
+                .mapToLong(figure)
+                .sorted()
+                .toArray();
         return sorted[Math.max(0, sorted.length - 1 - OUTLIERS)];
     }
 }

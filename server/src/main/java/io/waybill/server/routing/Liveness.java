@@ -1,12 +1,8 @@
 package io.waybill.server.routing;
 
-import java.util.function.Predicate;
-import java.util.function.Consumer;
-import java.util.concurrent.CountDownLatch;
-import java.util.List;
-import com.google.common.collect.Sets;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Sets;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
@@ -14,14 +10,18 @@ import io.waybill.server.routing.FailureDetector.State;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -226,7 +226,9 @@ public final class Liveness implements AutoCloseable {
         Load before = load;
         load = share.tick(System.nanoTime(), own.serves(), meter.read(), others);
         if (load.weight() == 0 && before.weight() > 0) {
-            LOG.warn("This node gives up its tables: its dry runs take {} ms, much longer than the others'", delay(self).toMillis());
+            LOG.warn(
+                    "This node gives up its tables: its dry runs take {} ms, much longer than the others'",
+                    delay(self).toMillis());
         }
         tickedAt = System.nanoTime();
     }

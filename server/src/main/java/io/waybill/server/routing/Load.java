@@ -1,7 +1,8 @@
 package io.waybill.server.routing;
 
-import java.time.Duration;
 import static io.waybill.protocol.Ownership.FULL_WEIGHT;
+
+import java.time.Duration;
 
 /**
  * The weight that a node asks for, and the figures by which the other nodes compare themselves with it.
@@ -17,6 +18,7 @@ record Load(int weight, int seconds, long delayNanos, int millicores) {
 
     /** A node that wakes from a pause may answer a ping before its next tick has taken the pause into account. */
     Load overdueBy(long nanos) {
-        return new Load(nanos > LONG_PAUSE.toNanos() ? 0 : weight, seconds, delayNanos + Math.max(0, nanos), millicores);
+        return new Load(
+                nanos > LONG_PAUSE.toNanos() ? 0 : weight, seconds, delayNanos + Math.max(0, nanos), millicores);
     }
 }

@@ -14,7 +14,8 @@ final class Meter {
     /** Cores that are taken from the process later are missed, so they are counted once. */
     private final int cores = Math.min(
             Runtime.getRuntime().availableProcessors(),
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class).getParallelism());
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+                    .getParallelism());
 
     private long usedNanos = system.getProcessCpuTime();
     private long readAt = System.nanoTime();

@@ -33,14 +33,13 @@ final class Peer {
     }
 
     CompletableFuture<FailureDetector.State> ping() {
-        CompletableFuture<FailureDetector.State> answer = echo()
-                .thenApply(packed -> {
-                    Report report = Wire.report(packed);
-                    load = report.load();
-                    return report.state();
-                });
+        CompletableFuture<FailureDetector.State> answer = echo().thenApply(packed -> {
+            Report report = Wire.report(packed);
+            load = report.load();
+            return report.state();
+        });
         var _ = answer.whenComplete((state, failure) ->
- leaving = failure == null && (state == FailureDetector.State.GONE || load.weight() == 0));
+                leaving = failure == null && (state == FailureDetector.State.GONE || load.weight() == 0));
         return answer;
     }
 

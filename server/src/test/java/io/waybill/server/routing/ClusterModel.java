@@ -76,8 +76,8 @@ final class ClusterModel {
         private void step(double workPerWeight) {
             double offered = answers() ? workPerWeight * weight() + heavyTable : 0;
             boolean runs = !dead && !pausedAt.test(now);
-            queueMillis = Math.clamp(
-                    queueMillis + STEP_MILLIS * (offered / cores - (runs ? 1 : 0)), 0, LONGEST_QUEUE_MILLIS);
+            queueMillis =
+                    Math.clamp(queueMillis + STEP_MILLIS * (offered / cores - (runs ? 1 : 0)), 0, LONGEST_QUEUE_MILLIS);
             used += ((!runs ? 0 : queueMillis > 0 ? cores : offered) - used) * STEP_MILLIS / 500;
             if (runs && now >= tickAt) {
                 tick();

@@ -128,7 +128,8 @@ class ShareTest {
             cluster.run(30);
 
             assertThat(lowestOf(cluster.nodes)).isGreaterThanOrEqualTo(FULL_WEIGHT / 2);
-            assertThat(cluster.nodes).allSatisfy(any -> assertThat(any.queueMillis).isLessThan(500));
+            assertThat(cluster.nodes)
+                    .allSatisfy(any -> assertThat(any.queueMillis).isLessThan(500));
         });
     }
 

@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.waybill.protocol.Ownership;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
@@ -41,7 +39,8 @@ class WeightsTest {
     @Test
     void aNodeWithoutWeightOwnsTablesOnlyIfNoNodeHasAny() {
         assertThat(TABLES)
-                .noneMatch(table -> Ownership.ownerOf(table, NODES, node -> node.equals("a") ? 0 : 1).equals("a"))
+                .noneMatch(table -> Ownership.ownerOf(table, NODES, node -> node.equals("a") ? 0 : 1)
+                        .equals("a"))
                 .allMatch(table -> Ownership.ownerOf(table, NODES, _ -> 0).equals(Ownership.ownerOf(table, NODES)));
     }
 

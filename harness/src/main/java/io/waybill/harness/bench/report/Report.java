@@ -67,7 +67,8 @@ public record Report(
             String target,
             String node,
             long longestGapMs,
-            long longestTableWaitMs) {}
+            long longestTableWaitMs,
+            List<Recovery.Window> windows) {}
 
     /** @param startLagP99Ms how late operations were started, which is high only if the generator was the bottleneck */
     record Generator(

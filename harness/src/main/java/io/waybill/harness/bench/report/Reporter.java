@@ -1,6 +1,7 @@
 package io.waybill.harness.bench.report;
 
 import static io.waybill.harness.bench.workload.Workload.spell;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -46,6 +47,7 @@ public final class Reporter {
     private final List<Tally> sets;
     private final Map<String, Tally> operations = new TreeMap<>();
     private final Timeline timeline;
+    private final Map<Outage, Recovery> recoveries = new HashMap<>();
     private final Gaps gaps = new Gaps();
     private final Map<String, Gaps> gapsByOwner = new HashMap<>();
     private final Map<Integer, Gaps> gapsByTable = new TreeMap<>();
@@ -67,6 +69,11 @@ public final class Reporter {
         this.groups = workload.groups().stream().map(_ -> new Tally(timing)).toList();
         this.timeline = new Timeline(workload.durationSeconds());
         this.sets = workload.sets().stream().map(_ -> new Tally(timing)).toList();
+        double until = workload.durationSeconds();
+        for (Outage outage : outages.reversed()) {
+            recoveries.put(outage, new Recovery(outage.beganSeconds(), until));
+            until = outage.beganSeconds();
+        }
     }
 
     public static Report report(RunFolder folder, ClusterRecord cluster, PromiseCheck.Result check) {
@@ -91,6 +98,7 @@ public final class Reporter {
         overall.add(event);
         retryingGaveUp += event.result() == Result.GAVE_UP && group.habits().retry() != Retry.NONE ? 1 : 0;
         timeline.add(event);
+        recoveries.values().forEach(recovery -> recovery.add(event));
         sets.get(layout.setOf(event.effects().getFirst().table())).add(event);
         operations
                 .computeIfAbsent(spell(event.operation()), _ -> new Tally(timing))
@@ -224,7 +232,8 @@ public final class Reporter {
                 spell(fault.target()),
                 outage.victim(),
                 gap,
-                longest(tableWaits(from, to)));
+                longest(tableWaits(from, to)),
+                requireNonNull(recoveries.get(outage)).windows());
     }
 
     private Map<String, Long> tableWaits(double fromSeconds, double toSeconds) {

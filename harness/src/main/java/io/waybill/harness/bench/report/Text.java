@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -93,16 +94,30 @@ public final class Text {
                 number(loads.maxMs()));
     }
 
+    private void fault(Report.FaultRow fault) {
+        line(
+                "At %.1f s, %s of the %s (%s): longest gap %d ms, and %d ms on one table.",
+                fault.atS(),
+                fault.action(),
+                fault.target(),
+                fault.node(),
+                fault.longestGapMs(),
+                fault.longestTableWaitMs());
+        windows("due from s", fault, window -> Integer.toString(window.fromS()));
+        windows("commit p99", fault, window -> number(window.commitP99Ms()));
+        windows("append p99", fault, window -> number(window.appendP99Ms()));
+        windows("load p99", fault, window -> number(window.loadP99Ms()));
+    }
+
+    private void windows(String label, Report.FaultRow fault, Function<Recovery.Window, String> figure) {
+        line(
+                "  %-10s%s",
+                label,
+                fault.windows().stream().map(figure).map("%6s"::formatted).collect(Collectors.joining()));
+    }
+
     private void waits(Report report) {
-        report.faults()
-                .forEach(fault -> line(
-                        "At %.1f s, %s of the %s (%s): longest gap %d ms, and %d ms on one table.",
-                        fault.atS(),
-                        fault.action(),
-                        fault.target(),
-                        fault.node(),
-                        fault.longestGapMs(),
-                        fault.longestTableWaitMs()));
+        report.faults().forEach(this::fault);
         if (report.faults().isEmpty()) {
             line("Longest gap between acknowledgments: %d ms.", report.longestGapMs());
         } else {

@@ -28,7 +28,12 @@ public record Workload(
             KILL,
             PAUSE,
             PARTITION,
-            WIPE
+            WIPE,
+            STUTTER,
+            STARVE,
+            SLOW_STORAGE,
+            SLOW_DISK,
+            STOP
         }
 
         public enum Target {

@@ -1,6 +1,7 @@
 package io.waybill.harness.faults.nemesis;
 
 import io.waybill.harness.faults.nemesis.DiskFaults.Loss;
+import io.waybill.harness.faults.node.Slowdown;
 import io.waybill.harness.faults.node.Switches.CrashPoint;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,6 +13,10 @@ public enum Fault {
     KILL,
     FREEZE,
     SLOW_FOLLOWER,
+    STUTTER,
+    STARVE,
+    SLOW_STORAGE,
+    SLOW_DISK,
     PLANNED_RESTART,
     KILL_MAJORITY,
     KILL_ALL,
@@ -45,6 +50,10 @@ public enum Fault {
             case KILL -> ProcessFaults.kill(stage);
             case FREEZE -> ProcessFaults.freeze(stage);
             case SLOW_FOLLOWER -> ProcessFaults.slowFollower(stage);
+            case STUTTER -> ProcessFaults.slowDown(stage, Slowdown.STUTTER);
+            case STARVE -> ProcessFaults.slowDown(stage, Slowdown.STARVE);
+            case SLOW_STORAGE -> ProcessFaults.slowDown(stage, Slowdown.SLOW_STORAGE);
+            case SLOW_DISK -> ProcessFaults.slowDown(stage, Slowdown.SLOW_DISK);
             case PLANNED_RESTART -> ProcessFaults.plannedRestart(stage);
             case KILL_MAJORITY -> ProcessFaults.killMajority(stage);
             case KILL_ALL -> ProcessFaults.killAll(stage);

@@ -3,6 +3,7 @@ package io.waybill.harness.faults.nemesis;
 import io.waybill.cli.Await;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalService;
+import io.waybill.harness.faults.node.Slowdown;
 import io.waybill.harness.faults.node.Switches;
 import io.waybill.harness.faults.node.Switches.CrashPoint;
 import java.time.Duration;
@@ -35,6 +36,13 @@ final class ProcessFaults {
             follower.resume();
             stage.linger(10, 30);
         }
+    }
+
+    /** It lasts from too short a time for tables to move, to long enough for the leadership to follow them. */
+    static void slowDown(Stage stage, Slowdown how) {
+        Runnable end = how.begin(stage.cluster, stage.victim());
+        stage.linger(1000, 7000);
+        end.run();
     }
 
     static void plannedRestart(Stage stage) {

@@ -8,6 +8,8 @@ import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 
 /** Runs a node that obeys its {@link Switches}. The arguments are a {@link PlantedBug} and a config file. */
@@ -24,15 +26,27 @@ public final class FaultyNode {
 
     public static void main(String[] args) {
         PlantedBug bug = PlantedBug.valueOf(args[0]);
-        NodeConfig config = NodeConfig.load(Path.of(args[1]), System.getenv());
+        NodeConfig config = withOwnAccessKey(Path.of(args[1]));
         Switches switches = new Switches(config.dataDirectory());
         Seams seams = new Seams(
                 () -> Instant.now().plusMillis(switches.clockOffsetMillis()),
                 switches::mayReach,
-                ledger -> bug.plantIn(new CrashingLedger(ledger, switches), switches),
+                ledger -> {
+                    ledger.logSyncs().afterEach(switches::awaitSlowDisk);
+                    return bug.plantIn(new CrashingLedger(ledger, switches), switches);
+                },
                 raft -> adjust(raft, bug));
         Node node = Node.start(config, seams);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    }
+
+    /** The node signs with its id, by which the blob service can delay it alone. */
+    private static NodeConfig withOwnAccessKey(Path file) {
+        Map<String, String> environment = new HashMap<>(System.getenv());
+        environment.put(
+                "WAYBILL_STORAGE_S3_ACCESS__KEY__ID",
+                NodeConfig.load(file, environment).id());
+        return NodeConfig.load(file, environment);
     }
 
     private static RaftConfig adjust(RaftConfig raft, PlantedBug bug) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.cli.LocalService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,7 @@ public final class Switches {
     private static final long CLOCK_OFFSET = 0;
     private static final long UNREACHABLE = 8;
     private static final long CRASH_POINT = 16;
+    private static final long SYNC_DELAY = 24;
 
     /** Where in a commit's life a node can be made to crash. */
     public enum CrashPoint {
@@ -47,7 +49,7 @@ public final class Switches {
     /** The switches of the node with this data directory. They lie beside it, so they outlast a wipe. */
     Switches(Path dataDirectory) {
         try (FileChannel channel = FileChannel.open(Path.of(dataDirectory + ".switches"), CREATE, READ, WRITE)) {
-            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 24, Arena.ofAuto());
+            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 32, Arena.ofAuto());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -75,6 +77,14 @@ public final class Switches {
     /** Makes the node halt the next time that a commit reaches a point, or with null, disarms it. */
     public void crashAt(@Nullable CrashPoint point) {
         set(CRASH_POINT, point == null ? 0 : point.code);
+    }
+
+    void delaySyncs(Duration delay) {
+        set(SYNC_DELAY, delay.toMillis());
+    }
+
+    void awaitSlowDisk() {
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(get(SYNC_DELAY)));
     }
 
     long clockOffsetMillis() {
