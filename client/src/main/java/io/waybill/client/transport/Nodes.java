@@ -98,9 +98,11 @@ public final class Nodes {
                     known.stream().filter(node -> !failed.contains(node)).toList();
             return anyOf(!hopeful.isEmpty() ? hopeful : !known.isEmpty() ? known : seeds);
         }
-        return table == null
-                ? anyOf(List.copyOf(usable.values()))
-                : usable.getOrDefault(Ownership.ownerOf(table, usable.keySet(), this::weight), seeds.get(0));
+        // A name that is drawn by lot spreads the calls without a table by the nodes' weights too.
+        TableIdentifier name = table != null
+                ? table
+                : TableIdentifier.of("t" + ThreadLocalRandom.current().nextInt());
+        return usable.getOrDefault(Ownership.ownerOf(name, usable.keySet(), this::weight), seeds.get(0));
     }
 
     /**

@@ -57,6 +57,22 @@ class FiguresTest {
     }
 
     @Test
+    void theWindowsAroundAFaultGoByWhenOperationsWereDue() {
+        Recovery recovery = new Recovery(50, 66);
+        recovery.add(append(47_999, 1, Result.DONE));
+        recovery.add(append(49_999, 900, Result.GAVE_UP));
+        recovery.add(append(52_999, 9_000, Result.GAVE_UP));
+        recovery.add(append(53_000, 2, Result.DONE));
+
+        assertThat(recovery.windows())
+                .containsExactly(
+                        new Recovery.Window(-7, -2, 1.0, 1.0, null, 0),
+                        new Recovery.Window(0, 3, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY, null, 1),
+                        new Recovery.Window(3, 8, 2.0, 2.0, null, 0),
+                        new Recovery.Window(8, 13, null, null, null, 0));
+    }
+
+    @Test
     void onlyWhatTheCatalogCannotHaveCausedOnItsOwnMachineVoidsARun() {
         assertThat(Limit.of(new MachineRow("calm", true, 0.6, 0.01, 0, 100, 0, 5, 80)))
                 .isEmpty();
