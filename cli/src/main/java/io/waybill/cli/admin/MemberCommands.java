@@ -12,7 +12,8 @@ public final class MemberCommands {
 
     @Command(description = "List the members.")
     void list(@Mixin Remote remote) {
-        remote.table(remote.client().get("/v1/nodes").path("nodes"), "id", "uri", "voter", "live", "weight", "delay-ms");
+        remote.table(
+                remote.client().get("/v1/nodes").path("nodes"), "id", "uri", "voter", "live", "weight", "delay-ms");
     }
 
     @Command(description = "Add a running node. It serves requests, and does not vote.")

@@ -179,7 +179,10 @@ final class Replication implements AutoCloseable {
         long committed = engine.commitIndex();
         engine.flush();
         for (long millis = 1; applyLag.applied().getIndex() < committed; millis++) {
-            Thread.sleep(millis);
+            if (Thread.interrupted()) {
+                throw new InterruptedException();
+            }
+            config.clock().sleep(Duration.ofMillis(millis));
         }
     }
 
