@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.AgedKeys;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Commits;
@@ -51,10 +52,11 @@ final class BenchmarkNode {
                 .toList();
         Path directory = Files.createDirectories(root.resolve("node" + place));
         InstantSource wall = () -> Instant.now().plusMillis(agedMillis);
-        RaftLedger ledger = RaftLedger.open(
-                new RaftConfig(members.get(place), members, directory, new TestCluster.MemoryMarks(wall))
-                        .clock(MachineClock.withWall(wall))
-                        .mayReach(id -> !unreachable.equals("all") && !unreachable.equals(id)));
+        TestCluster.MemoryMarks marks = new TestCluster.MemoryMarks(wall);
+        marks.beforeWrite = _ -> Uninterruptibles.sleepUninterruptibly(Long.getLong("markMillis", 0), MILLISECONDS);
+        RaftLedger ledger = RaftLedger.open(new RaftConfig(members.get(place), members, directory, marks)
+                .clock(MachineClock.withWall(wall))
+                .mayReach(id -> !unreachable.equals("all") && !unreachable.equals(id)));
         TestCluster.await().forever().until(() -> ledger.status().ready());
         ledger.sync().join();
         if (ledger.rows().get(Commits.name(0)) == null) {

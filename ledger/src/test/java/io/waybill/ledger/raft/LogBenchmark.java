@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * and that happens to the leader a second in. With {@code rebuild} one follower is emptied and started again, while
  * the other nodes propose.
  *
+ * <p>{@code -DmarkMillis=N} makes each write to storage take that long.
+ *
  * <p>{@code -Dkeys=N -Duntil=MILLIS} preloads the keys of the day before that time. With {@code age} the clocks then
  * run 600 times too fast, and keys are sent again from either side of the end of their 24 hours.
  */

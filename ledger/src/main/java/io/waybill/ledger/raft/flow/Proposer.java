@@ -33,8 +33,11 @@ public final class Proposer {
         void send(long term, Parcel parcel);
     }
 
-    private static final int MAX_PARCELS_IN_FLIGHT = 4;
+    /** Enough for a node that sends every 2 ms while a slow mark takes half a second, so that no parcel waits for another. */
+    private static final int MAX_PARCELS_IN_FLIGHT = 256;
+
     private static final int PARCEL_BYTES = 1 << 20;
+    private static final int MAX_BYTES_IN_FLIGHT = 4 * PARCEL_BYTES;
     private static final int MAX_WAITING = 200_000;
     private static final long MAX_WAITING_BYTES = 128L << 20;
     private static final long RESEND_NANOS = MILLISECONDS.toNanos(400);
@@ -45,11 +48,13 @@ public final class Proposer {
     private static final class Flight {
         final Parcel parcel;
         final List<Proposal> proposals;
+        final long inflatedBytes;
         long resendAt;
 
-        Flight(Parcel parcel, List<Proposal> proposals) {
+        Flight(Parcel parcel, List<Proposal> proposals, long inflatedBytes) {
             this.parcel = parcel;
             this.proposals = proposals;
+            this.inflatedBytes = inflatedBytes;
         }
     }
 
@@ -157,20 +162,28 @@ public final class Proposer {
         }
     }
 
-    /** Few parcels may be in flight, so they grow when the log is slow. */
     private synchronized void launch() {
-        while (term > 0 && !waiting.isEmpty() && flights.size() < MAX_PARCELS_IN_FLIGHT) {
+        while (term > 0 && !waiting.isEmpty() && hasRoomForAFlight()) {
             List<Proposal> proposals = new ArrayList<>();
-            for (long bytes = 0; !waiting.isEmpty() && bytes < PARCEL_BYTES; ) {
+            long bytes = 0;
+            while (!waiting.isEmpty() && bytes < PARCEL_BYTES) {
                 proposals.add(take());
                 bytes += Commands.inflatedBytes(ByteBuffer.wrap(proposals.getLast().command));
             }
             List<ByteBuffer> commands =
                     proposals.stream().map(one -> ByteBuffer.wrap(one.command)).toList();
-            Flight flight = new Flight(new Parcel(session, ++parcels, commands), proposals);
+            Flight flight = new Flight(new Parcel(session, ++parcels, commands), proposals, bytes);
             flights.put(parcels, flight);
             send(flight);
         }
+    }
+
+    private boolean hasRoomForAFlight() {
+        return flights.size() < MAX_PARCELS_IN_FLIGHT
+                && flights.values().stream()
+                                .mapToLong(flight -> flight.inflatedBytes)
+                                .sum()
+                        < MAX_BYTES_IN_FLIGHT;
     }
 
     private void send(Flight flight) {

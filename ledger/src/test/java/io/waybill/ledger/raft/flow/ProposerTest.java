@@ -53,6 +53,27 @@ class ProposerTest {
     }
 
     @Test
+    void sendsSmallParcelsWithoutWaitingForThoseThatAwaitTheirMarks() {
+        proposer.reached(1);
+        for (int i = 0; i < 100; i++) {
+            var _ = proposer.propose(new byte[] {1});
+        }
+        assertThat(sent).hasSize(100);
+    }
+
+    @Test
+    void holdsLargeParcelsBackUntilOthersAreDecided() {
+        proposer.reached(1);
+        for (int i = 0; i < 10; i++) {
+            var _ = proposer.propose(new byte[1 << 20]);
+        }
+        assertThat(sent).hasSize(4);
+
+        proposer.decided(sent.getFirst().parcel, List.of(new Verdict.Stale()));
+        assertThat(sent).hasSize(5);
+    }
+
+    @Test
     void refusesMoreThanItCanHold() {
         byte[] megabyte = new byte[1 << 20];
         assertThat(IntStream.range(0, 200).mapToObj(_ -> proposer.propose(megabyte)))
