@@ -107,8 +107,8 @@ final class Replication implements AutoCloseable {
         store = Store.open(directory.store());
         hadThisFormat = store.hasThisFormat();
         timeAtStart = store.timeMillis();
-        network = new Network(config, security, directory::cluster);
         engine = new Engine(config);
+        network = new Network(config, security, directory::cluster, engine.timeout()::millis);
         leadership = new Leadership(config);
         settings = new EngineSettings(config.clock(), new OfferCheck(leadership, this::halt), this::halt);
         applyLag = new ApplyLag(engine, leadership);
@@ -293,6 +293,7 @@ final class Replication implements AutoCloseable {
             fence.look();
         });
         every(PULSE, () -> {
+            engine.timeout().pulse();
             clock.advanceTo(store.timeMillis());
             fence.renewLeaseSoon();
             marking.pulse();

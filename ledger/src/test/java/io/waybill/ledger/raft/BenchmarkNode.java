@@ -15,6 +15,7 @@ import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.store.KeyLoader.Decision;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,6 +92,7 @@ final class BenchmarkNode {
         Semaphore room = new Semaphore(MAX_IN_FLIGHT);
         long term = ledger.status().term();
         Duration cpu = cpu();
+        long logNanos = cpuNanosOfTheLog();
         long start = System.nanoTime();
         AtomicLong lastDone = new AtomicLong(start);
         AtomicLong longestGap = new AtomicLong();
@@ -117,7 +119,7 @@ final class BenchmarkNode {
             }
         }
         room.acquireUninterruptibly(MAX_IN_FLIGHT);
-        return "%6d/s  commit %s  read %s  gap %4d ms  failed %d  elections %d  cores %.2f  keys %,d MB  %s"
+        return "%6d/s  commit %s  read %s  gap %4d ms  failed %d  elections %d  cores %.2f (log %.3f)  keys %,d MB  %s"
                 .formatted(
                         commits.getTotalCount() * SECONDS.toNanos(1) / (System.nanoTime() - start),
                         percentiles(commits),
@@ -126,6 +128,7 @@ final class BenchmarkNode {
                         failed.get(),
                         ledger.status().term() - term,
                         cpu().minus(cpu).toMillis() / 1000.0 / seconds,
+                        (cpuNanosOfTheLog() - logNanos) / 1e9 / seconds,
                         ledger.stats().keyBytes() >> 20,
                         retries);
     }
@@ -145,6 +148,14 @@ final class BenchmarkNode {
 
     private static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+    }
+
+    /** The threads of Raft, its network and the applier, which unlike the whole process owe nothing to the compiler. */
+    private static long cpuNanosOfTheLog() {
+        return Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().matches("(raft|JRaft).*"))
+                .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
+                .sum();
     }
 
     private static String percentiles(Histogram micros) {

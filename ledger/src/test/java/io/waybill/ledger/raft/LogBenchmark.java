@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * fast as possible. With the fault {@code none} all nodes propose, and with {@code stale} the store refuses every
  * command at once. With {@code KILL}, {@code deaf}, {@code STOP} or {@code cut} the followers propose,
  * and that happens to the leader a second in. With {@code rebuild} one follower is emptied and started again, while
- * the other nodes propose.
+ * the other nodes propose. With {@code return} it keeps its data and stays away for half of the step, and with
+ * {@code stutter} it is frozen for 200 ms in every 400. With {@code pauses} all are frozen for 700 ms in every 1,400.
  *
  * <p>{@code -DmarkMillis=N} makes each write to storage take that long.
  *
@@ -62,9 +63,10 @@ final class LogBenchmark {
         int place = Integer.parseInt(leaderId);
         Child leader = nodes.get(place);
         String fault = step.substring(0, step.indexOf(':'));
-        Child victim = fault.equals("rebuild") ? nodes.get((place + 1) % 3) : nodes.get(place);
+        long millis = 1000 * Long.parseLong(step.substring(step.lastIndexOf(':') + 1));
+        Child victim = fault.matches("rebuild|stutter|return") ? nodes.get((place + 1) % 3) : nodes.get(place);
         List<Child> proposers = nodes.stream()
-                .filter(node -> fault.matches("none|stale|age") || !node.equals(victim))
+                .filter(node -> fault.matches("none|stale|age|pauses") || !node.equals(victim))
                 .toList();
         sendAll(proposers, step + ":" + proposers.size());
         Thread.sleep(1000);
@@ -75,6 +77,13 @@ final class LogBenchmark {
                 victim.process.waitFor();
                 nodes.set(nodes.indexOf(victim), restart(args, nodes.indexOf(victim), true));
             }
+            case "return" -> {
+                signal(victim, "KILL");
+                Thread.sleep(millis / 2);
+                nodes.set(nodes.indexOf(victim), restart(args, nodes.indexOf(victim), false));
+            }
+            case "stutter" -> pauseOften(List.of(victim), 200, millis);
+            case "pauses" -> pauseOften(nodes, 700, millis);
             case "STOP" -> signal(leader, "STOP");
             case "cut" -> leader.send("block all");
             case "deaf" -> sendAll(proposers, "block " + place);
@@ -90,6 +99,15 @@ final class LogBenchmark {
             default -> {}
         }
         Thread.sleep(1000);
+    }
+
+    private static void pauseOften(List<Child> nodes, long pauseMillis, long stepMillis) throws Exception {
+        for (long i = 0; i < (stepMillis - 2000) / pauseMillis / 2 * 2; i++) {
+            for (Child node : nodes) {
+                signal(node, i % 2 == 0 ? "STOP" : "CONT");
+            }
+            Thread.sleep(pauseMillis);
+        }
     }
 
     private static void sendAll(List<Child> nodes, String line) throws IOException {

@@ -1,13 +1,18 @@
 package io.waybill.ledger.raft.bridge;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.Roster;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
@@ -15,10 +20,12 @@ import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Stands between JRaft and its ballots, to apply the disk guard and to make elections short. */
+/** Stands between JRaft and its ballots, to apply the disk guard and to make elections rare and short. */
 public final class Elections {
     private static final int REPLY_TIMEOUT_MILLIS = 5000;
     private static final long OPEN_BALLOT_MILLIS = 1500;
@@ -31,6 +38,10 @@ public final class Elections {
     private final Leadership leadership;
     private final ApplyLag backlog;
     private final Multiset<String> awaited = ConcurrentHashMultiset.create();
+
+    /** When each follower last answered a heartbeat. */
+    private final Map<Member, Long> answeredAt = new ConcurrentHashMap<>();
+
     private @Nullable Poll poll;
 
     public Elections(
@@ -45,6 +56,38 @@ public final class Elections {
 
     public void serve(Dispatcher dispatcher) {
         dispatcher.hear(Topic.RESIGN, (leader, _) -> leaderGone(leader));
+    }
+
+    /** How long a follower bears its leader's silence. */
+    int timeoutMillis() {
+        return engine.timeout().millis();
+    }
+
+    /**
+     * How long a leader bears the silence of a majority. If some voters had gone before the rest fell silent, those may be
+     * too few to elect another, and resigning would only cost an election when they wake. No answer rests on this time.
+     */
+    int resignAfterMillis() {
+        Roster roster = engine.roster();
+        long since = System.nanoTime() - MILLISECONDS.toNanos(engine.timeout().mostMillis());
+        long lately = roster.voters().stream()
+                .filter(voter -> answeredAt.getOrDefault(voter, since) - since > 0)
+                .count();
+        return lately >= roster.majority()
+                ? timeoutMillis() / 10 * 9
+                : engine.timeout().mostMillis();
+    }
+
+    /** JRaft would give up after half of the configured timeout, and so could keep no leader on slow nodes. */
+    CompletableFuture<AppendEntriesResponse> sendHeartbeat(Member follower, Message heartbeat) {
+        long sentAt = System.nanoTime();
+        return network.call(follower, Topic.HEARTBEAT, heartbeat.toByteArray(), timeoutMillis())
+                .thenApply(reply -> {
+                    long now = System.nanoTime();
+                    answeredAt.put(follower, now);
+                    engine.timeout().sawDelay(now - sentAt);
+                    return RaftCalls.parse(reply, AppendEntriesResponse.parser());
+                });
     }
 
     /** A leader that hears no majority may still be heard by it, and saves it the wait. */

@@ -55,6 +55,16 @@ public final class RaftCalls implements RpcClient {
             this.elections = elections;
             this.forkAlarm = forkAlarm;
         }
+
+        @Override
+        public int getElectionTimeoutMs() {
+            return elections.timeoutMillis();
+        }
+
+        @Override
+        public int getLeaderLeaseTimeoutMs() {
+            return elections.resignAfterMillis();
+        }
     }
 
     /** Named in META-INF/services. */
@@ -93,7 +103,9 @@ public final class RaftCalls implements RpcClient {
         Call call = new Call(node.network, Peers.member(endpoint), message, timeoutMillis);
         CompletableFuture<?> response = switch (request) {
             case AppendEntriesRequest append ->
-                call.send(isHeartbeat(append) ? Topic.HEARTBEAT : Topic.APPEND, AppendEntriesResponse.parser())
+                (isHeartbeat(append)
+                                ? node.elections.sendHeartbeat(call.peer, message)
+                                : call.send(Topic.APPEND, AppendEntriesResponse.parser()))
                         .whenComplete((reply, _) -> count(node.gate, call.peer, append, reply));
             case RequestVoteRequest ballot -> node.elections.canvass(call.peer, ballot);
             case TimeoutNowRequest _ -> call.send(Topic.TAKE_OVER, TimeoutNowResponse.parser());

@@ -95,6 +95,7 @@ public final class Engine implements AutoCloseable {
     private final NodeImpl node;
     private final AtomicReference<LogId> knownCommit = new AtomicReference<>(new LogId());
     private final CommitGate gate;
+    private final ElectionTimeout timeout;
     private final long life = new SecureRandom().nextLong();
     private volatile Roster roster;
     private volatile boolean started;
@@ -103,6 +104,8 @@ public final class Engine implements AutoCloseable {
         this.config = config;
         this.node = new NodeImpl(GROUP, Peers.peer(config.self()));
         this.gate = new CommitGate(Peers.peer(config.self()), this::term, config.clock()::nanoTime);
+        this.timeout =
+                new ElectionTimeout(config.electionTimeout(), System::nanoTime); // JRaft's timers use this clock.
         this.roster = Roster.ofVoters(config.founders());
     }
 
@@ -145,6 +148,10 @@ public final class Engine implements AutoCloseable {
 
     public NodeImpl node() {
         return node;
+    }
+
+    public ElectionTimeout timeout() {
+        return timeout;
     }
 
     public CommitGate gate() {
@@ -325,7 +332,7 @@ public final class Engine implements AutoCloseable {
 
     /** Stops waiting for the leader. An election still needs a majority that has given up on it too. */
     public void giveUpOnLeader() {
-        LEADER_HEARD_AT.set(node, Utils.monotonicMs() - config.electionTimeout().toMillis());
+        LEADER_HEARD_AT.set(node, Utils.monotonicMs() - timeout.mostMillis());
     }
 
     /** Sets how long this node's ballots stay open, and restarts the wait for one that is open now. */

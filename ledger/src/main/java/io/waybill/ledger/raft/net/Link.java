@@ -30,6 +30,10 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     private static final long CHECK_MILLIS = 500;
     private static final int MAX_QUIET_CHECKS = 10;
 
+    /** Without this pause, each of hundreds of messages a second to a dead peer would try a connection of its own. */
+    private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(25);
+
+    private final long openedAt = System.nanoTime();
     private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
     private final MachineClock clock;
     private final ScheduledExecutorService thread;
@@ -108,7 +112,11 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
         return clock.nanoTime() - heardAt;
     }
 
-    boolean isClosed() {
+    boolean shouldReopen() {
+        return isClosed() && System.nanoTime() - openedAt > RECONNECT_NANOS;
+    }
+
+    private boolean isClosed() {
         return connection.channel().closeFuture().isDone() || connection.cause() != null;
     }
 

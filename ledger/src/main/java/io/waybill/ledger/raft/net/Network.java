@@ -14,8 +14,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -36,6 +34,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +53,7 @@ public final class Network implements AutoCloseable {
 
     private final RaftConfig config;
     private final LongSupplier cluster;
+    private final IntSupplier electionTimeoutMillis;
     private final Security security;
     private final EventLoopGroup loops;
     private final EventLoopGroup incoming;
@@ -64,11 +64,20 @@ public final class Network implements AutoCloseable {
     private volatile boolean closed;
 
     public Network(RaftConfig config, Security security, LongSupplier cluster) {
+        this(
+                config,
+                security,
+                cluster,
+                () -> Math.toIntExact(config.electionTimeout().toMillis()));
+    }
+
+    public Network(RaftConfig config, Security security, LongSupplier cluster, IntSupplier electionTimeoutMillis) {
+        this.electionTimeoutMillis = electionTimeoutMillis;
         this.config = config;
         this.cluster = cluster;
         this.security = security;
-        this.loops = threads(Lane.values().length, "raft-network");
-        this.incoming = threads(INCOMING_THREADS, "raft-incoming");
+        this.loops = new LeastUsedLoops(Lane.values().length, "raft-network");
+        this.incoming = new LeastUsedLoops(INCOMING_THREADS, "raft-incoming");
         this.loopOfLane =
                 Stream.generate(loops::next).limit(Lane.values().length).toList();
     }
@@ -79,7 +88,7 @@ public final class Network implements AutoCloseable {
 
     /** The longest round trip with which the election timeout lets a leader stay. */
     public long roundTripMillis() {
-        return config.electionTimeout().toMillis() / 2;
+        return electionTimeoutMillis.getAsInt() / 2;
     }
 
     /** The thread that sends on a lane and hears its replies. What runs there sends without waking another. */
@@ -151,15 +160,12 @@ public final class Network implements AutoCloseable {
                 .forEach(group -> group.shutdownGracefully(0, 0, SECONDS).awaitUninterruptibly(5, SECONDS));
     }
 
-    private static EventLoopGroup threads(int count, String name) {
-        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
-    }
-
     /** Frees what is queued for a frozen peer, and after a partition spares the wait for TCP's next retransmission. */
     private void hangUpIfSilent(Member peer) {
         Link control = links.get(new Route(peer, Lane.CONTROL));
         if (control != null
-                && control.silentNanos() > Math.max(SILENCE_NANOS, MILLISECONDS.toNanos(roundTripMillis()))) {
+                && control.silentNanos()
+                        > Math.max(SILENCE_NANOS, MILLISECONDS.toNanos(electionTimeoutMillis.getAsInt()))) {
             for (Lane lane : Lane.values()) {
                 Link link = links.remove(new Route(peer, lane));
                 if (link != null) {
@@ -180,7 +186,7 @@ public final class Network implements AutoCloseable {
     private Link link(Member peer, Topic topic) {
         return links.compute(
                 new Route(peer, topic.lane),
-                (_, link) -> link == null || link.isClosed() ? open(peer, topic.lane) : link);
+                (_, link) -> link == null || link.shouldReopen() ? open(peer, topic.lane) : link);
     }
 
     private Link open(Member peer, Lane lane) {
