@@ -119,12 +119,10 @@ final class Replication implements AutoCloseable {
         vouching = new Vouching(config, engine, guard, marks, fence::allowsChanges);
         engine.gate().vouchUnder(vouching::note);
         marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
-        sequencer = new Sequencer(config, engine, network, leadership, clock, applyLag, marking, store);
+        sequencer = new Sequencer(
+                config, engine, network, leadership, clock, applyLag, marking, store, step -> pacer(Lane.LOG, step));
         proposer = new Proposer(
-                sequencer::send,
-                config.clock(),
-                config.patience(),
-                step -> new Pacer(network.thread(Lane.LOG), step)::request);
+                sequencer::send, config.clock(), config.patience(), step -> pacer(Lane.LOG, step)::request);
         readIndex = new ReadIndex(config.self(), engine, network, guard, leadership, applyLag);
         reads = new Reads(
                 config,
@@ -134,7 +132,7 @@ final class Replication implements AutoCloseable {
                 applyLag,
                 fence::allowsReads,
                 leaps,
-                network.thread(Lane.CONTROL));
+                step -> pacer(Lane.CONTROL, step));
 
         digests = new Digests(store, network, config.patience());
         applier = new Applier(store, sequencer, proposer, reads, digests, applyLag);
@@ -200,6 +198,10 @@ final class Replication implements AutoCloseable {
             engine.close();
             store.close();
         }
+    }
+
+    private Pacer pacer(Lane lane, Runnable step) {
+        return new Pacer(network.thread(lane), marks::writeTime, step);
     }
 
     private void closeIfFails(Runnable step) {

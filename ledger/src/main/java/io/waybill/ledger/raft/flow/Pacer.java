@@ -2,9 +2,11 @@ package io.waybill.ledger.raft.flow;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.Duration;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
  * Runs a step that sends whatever has gathered: at once when idle, and otherwise a moment after its last run. A round
@@ -12,27 +14,36 @@ import java.util.concurrent.atomic.AtomicLong;
  * cheaper. While work keeps coming, those who bring it wake no thread at all.
  */
 public final class Pacer {
-    private static final long MAX_PAUSE_MILLIS = 2;
+    private static final long BUSY_PAUSE_MILLIS = 2;
+    private static final long MAX_PAUSE_MILLIS = 5;
 
     private final ScheduledExecutorService thread;
+    private final Supplier<Duration> writeTime;
     private final Runnable step;
     private final AtomicLong gathered = new AtomicLong();
 
-    public Pacer(ScheduledExecutorService thread, Runnable step) {
+    /** @param writeTime how long a small write to storage usually takes */
+    public Pacer(ScheduledExecutorService thread, Supplier<Duration> writeTime, Runnable step) {
+        this.writeTime = writeTime;
         this.thread = thread;
         this.step = step;
     }
 
-    /** Has the step begin after this call. The pause that follows is a millisecond for each item, up to a limit. */
+    /** Has the step begin after this call. */
     public void request(int items) {
         if (gathered.getAndAdd(Math.max(1, items)) == 0) {
             after(0, this::run);
         }
     }
 
+    /** A lone caller hardly waits. Clients also wait for storage, so a fifth of a write is little to them. */
+    static long pauseMillis(long served, Duration writeTime) {
+        return Math.min(2 * served - 1, Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
+    }
+
     private void run() {
         long served = gathered.get();
-        after(Math.min(served, MAX_PAUSE_MILLIS), () -> {
+        after(pauseMillis(served, writeTime.get()), () -> {
             if (gathered.addAndGet(-served) > 0) {
                 run();
             }

@@ -13,8 +13,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +58,7 @@ public final class Reads {
             ApplyLag applyLag,
             BooleanSupplier leased,
             LeapWatch leaps,
-            ScheduledExecutorService thread) {
+            Function<Runnable, Pacer> pace) {
         this.config = config;
         this.engine = engine;
         this.readIndex = readIndex;
@@ -66,7 +66,7 @@ public final class Reads {
         this.applyLag = applyLag;
         this.leased = leased;
         this.leaps = leaps;
-        this.questions = new Pacer(thread, this::ask);
+        this.questions = pace.apply(this::ask);
     }
 
     public CompletableFuture<Void> sync() {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Takes parcels to the leader, which accepts each once in a term, and appends those that gather as one round. */
 public final class Sequencer {
@@ -65,7 +66,8 @@ public final class Sequencer {
             LedgerClock clock,
             ApplyLag applyLag,
             Marking marking,
-            Store store) {
+            Store store,
+            Function<Runnable, Pacer> pace) {
         this.self = config.self();
         this.machine = config.clock();
         this.engine = engine;
@@ -75,7 +77,7 @@ public final class Sequencer {
         this.applyLag = applyLag;
         this.marking = marking;
         this.store = store;
-        this.rounds = new Pacer(network.thread(Topic.Lane.LOG), this::appendGathered);
+        this.rounds = pace.apply(this::appendGathered);
     }
 
     public void serve(Dispatcher dispatcher) {

@@ -96,6 +96,7 @@ public final class Marks {
     private long idleCalls;
     private volatile long storedAt;
     private volatile long publishedAt;
+    private volatile long writeNanos;
     private int turn;
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
@@ -217,6 +218,11 @@ public final class Marks {
         return config.clock().nanoTime() - publishedAt < FRESH.toNanos();
     }
 
+    /** How long its last few background marks took to store, on average. */
+    public Duration writeTime() {
+        return Duration.ofNanos(writeNanos);
+    }
+
     /** Writes at every call while commands are applied, and otherwise at every fifth. One thread calls this. */
     public void publish(List<Member> present) {
         if ((urgent.getAndSet(false) || ++idleCalls % 5 == 0 || !areStored()) && own().getIndex() > 0) {
@@ -224,6 +230,7 @@ public final class Marks {
             if (save(present)) {
                 storedAt = config.clock().nanoTime();
                 publishedAt = began;
+                writeNanos += (storedAt - began - writeNanos) / 8;
             }
         }
     }

@@ -1,0 +1,15 @@
+package io.waybill.ledger.raft.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PacerTest {
+    @ParameterizedTest
+    @CsvSource({"1, 0, 1", "1, 25, 1", "100, 0, 2", "100, 10, 2", "2, 25, 3", "3, 25, 5", "100, 5000, 5"})
+    void onlyABusyNodeWithSlowStoragePausesForOverTwoMilliseconds(int items, int writeMillis, int pauseMillis) {
+        assertThat(Pacer.pauseMillis(items, Duration.ofMillis(writeMillis))).isEqualTo(pauseMillis);
+    }
+}
