@@ -57,4 +57,5 @@ B then wins while only B and Y know the term. Now a majority must have voted bef
 ## What is left out
 
 - The model has fixed voters. For a change of voters the code fails safe: an intact node skips unless all who answer name the voters that its own log does. That is by reasoning only.
-- An empty or old disk takes its term with its floor, as before, from the voters of the longest log that it sees. By reading, if that log ends in an uncommitted removal of the winner, and its leader is paused, the winner is not asked. I have not reproduced that.
+- That reasoning found a third bug. An empty or old disk took its term and its floor from the voters of the longest log that it saw. If that was a deposed leader's, and ended in an uncommitted removal of the winner, the winner was not asked.
+  `anEmptiedDiskAlsoAsksTheVoterThatADeposedLeaderHasBegunToRemove` showed it. A profile now names the former voters too, and enough of both must answer. That is tested, but not modelled.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.engine.Engine;
+import io.waybill.ledger.raft.engine.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -24,11 +25,7 @@ class ForgottenVoteTest extends ForgetfulDisks {
         cluster.marks.beforeWrite = name -> checkState(!name.contains("/n3"));
         cluster.isolate("n1");
         DiskFaults.snapshot(cluster.directory("n3"), root.resolve("old"));
-        await().until(() -> {
-            cluster.others("n1").forEach(id -> engine(id).giveUpOnLeader());
-            return cluster.others("n1").stream()
-                    .anyMatch(id -> engine(id).node().isLeader());
-        });
+        electWithoutN1();
         long forgotten = engine("n3").term();
 
         cluster.crash("n3");
@@ -76,6 +73,33 @@ class ForgottenVoteTest extends ForgetfulDisks {
     }
 
     @Test
+    void anEmptiedDiskAlsoAsksTheVoterThatADeposedLeaderHasBegunToRemove() throws IOException {
+        startWithN1LeadingAndNoTimeouts();
+        cluster.isolate("n1");
+        engine("n1").node().removePeer(Peers.peer(cluster.member("n2")), _ -> {});
+        electWithoutN1();
+        cluster.write("n2", "acknowledged");
+
+        cluster.crash("n3");
+        TestCluster.delete(cluster.directory("n3"));
+        cluster.isolate("n2");
+        cluster.unblock("n1", "n3");
+        RaftLedger emptied = cluster.start("n3");
+
+        await().until(() -> Connection.guardOf(emptied).mayFollow()
+                || String.valueOf(emptied.status().problem()).endsWith("logs with [n2]"));
+        assertThat(Connection.guardOf(emptied).mayFollow()).isFalse();
+        cluster.heal();
+        await().until(() -> {
+            cluster.ids().stream()
+                    .filter(id -> !engine(id).node().isLeader())
+                    .forEach(id -> engine(id).giveUpOnLeader());
+            return emptied.rows().get(bytes("acknowledged")) != null;
+        });
+        assertThat(cluster.halts).isEmpty();
+    }
+
+    @Test
     void aVoterThatRestartsBesideTheOthersCausesNoElectionThoughItIsCutOffAtFirst() {
         startWithN1LeadingAndNoTimeouts();
         long term = engine("n1").term();
@@ -115,6 +139,14 @@ class ForgottenVoteTest extends ForgetfulDisks {
         cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(60));
         cluster.startAll().node("n1").membership().moveLeader("n1");
         cluster.ids().forEach(id -> cluster.node(id).sync().join());
+    }
+
+    private void electWithoutN1() {
+        await().until(() -> {
+            cluster.others("n1").forEach(id -> engine(id).giveUpOnLeader());
+            return cluster.others("n1").stream()
+                    .anyMatch(id -> engine(id).node().isLeader());
+        });
     }
 
     private Engine engine(String id) {

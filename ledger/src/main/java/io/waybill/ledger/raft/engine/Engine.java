@@ -85,6 +85,7 @@ public final class Engine implements AutoCloseable {
     private static final Internal<NodeImpl, ConfigurationEntry> CONFIGURATION =
             internal("conf", ConfigurationEntry.class);
     private static final Internal<NodeImpl, Lock> LOCK = internal("writeLock", Lock.class);
+    private static final Internal<NodeImpl, Lock> READ_LOCK = internal("readLock", Lock.class);
 
     static {
         Signals.loadJRaftWithoutLosingUsr2();
@@ -98,6 +99,7 @@ public final class Engine implements AutoCloseable {
     private final ElectionTimeout timeout;
     private final long life = new SecureRandom().nextLong();
     private volatile Roster roster;
+    private volatile List<Member> formerVoters = List.of();
     private volatile boolean started;
 
     public Engine(RaftConfig config) {
@@ -164,11 +166,23 @@ public final class Engine implements AutoCloseable {
     }
 
     public synchronized Roster refreshRoster() {
-        Roster latest = Peers.roster(node.getCurrentConf());
-        if (!latest.voters().isEmpty()) {
-            roster = latest;
+        Lock lock = READ_LOCK.get(node);
+        lock.lock();
+        try {
+            ConfigurationEntry members = CONFIGURATION.get(node);
+            if (!members.getConf().isEmpty()) {
+                formerVoters = Peers.roster(members.getOldConf()).voters();
+                roster = Peers.roster(members.getConf());
+            }
+            return roster;
+        } finally {
+            lock.unlock();
         }
-        return roster;
+    }
+
+    /** During a change of voters, those who must also give a majority. It is at least as new as a roster read before it. */
+    public List<Member> formerVoters() {
+        return formerVoters;
     }
 
     public long term() {

@@ -14,6 +14,7 @@ import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.Profile.Memory;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class DiskGuard {
     private volatile Memory memory = Memory.UNKNOWN;
     private volatile String doubt = "It is starting";
     private volatile List<Member> voters;
+    private volatile List<Member> formerVoters = List.of();
     private volatile boolean lacksOnlyAClosing;
     private volatile boolean hasWitness;
     private volatile boolean excused;
@@ -94,6 +96,11 @@ public final class DiskGuard {
         return voters;
     }
 
+    /** The voters before a change, if that log ends within one. */
+    List<Member> formerVoters() {
+        return formerVoters;
+    }
+
     public boolean mayFollow() {
         return floor != null;
     }
@@ -130,11 +137,11 @@ public final class DiskGuard {
     /** Called with each survey of this node's cluster until it is trusted. */
     void consider(Survey survey) {
         LogId own = engine.lastEntry();
-        voters = survey.profiles().values().stream()
+        Optional<Profile> longest = survey.profiles().values().stream()
                 .filter(profile -> !reaches(own, profile.lastEntry()))
-                .max(comparing(Profile::lastEntry))
-                .map(Profile::voters)
-                .orElse(engine.roster().voters());
+                .max(comparing(Profile::lastEntry));
+        voters = longest.map(Profile::voters).orElse(engine.roster().voters());
+        formerVoters = longest.map(Profile::formerVoters).orElse(engine.formerVoters());
         if (!config.diskGuard()) {
             trust();
             return;
@@ -157,7 +164,9 @@ public final class DiskGuard {
         boolean intact = directory.isSealed() && read != null;
         memory = !reaches(own, reached) ? Memory.LOST : read != null ? Memory.WHOLE : Memory.UNKNOWN;
         lacksOnlyAClosing = intact && stored.isUnclosed();
-        if (!intact) {
+        if (!intact && !hasHeardFormerVoters(survey)) {
+            doubt(waitingFor(survey.silent(others(formerVoters))));
+        } else if (!intact) {
             findFloor(survey, own, mark, read);
         } else {
             recoverTerm(survey, stored.reservedTerm());
@@ -194,7 +203,7 @@ public final class DiskGuard {
 
     /** Every voter held what this one vouched for, so one that can vouch for nothing more has it all. */
     private void findFloorOfUnclosed(Survey survey, LogId own) {
-        List<Member> others = otherVoters();
+        List<Member> others = others(voters);
         List<Profile> answers = survey.of(others);
         // A voter whose promotion this node has not seen counts only with a longer log, which leads past that
         // promotion.
@@ -229,19 +238,21 @@ public final class DiskGuard {
     }
 
     private void findFloor(Survey survey, LogId own, LogId mark, Marks.@Nullable Stored stored) {
-        List<Member> others = otherVoters();
+        List<Member> others = others(voters);
         List<Profile> witnesses = survey.of(others);
-        LogId longest = latest(witnesses.stream(), Profile::lastEntry, null);
+        List<Profile> heard = Stream.concat(witnesses.stream(), survey.of(others(formerVoters)).stream())
+                .toList();
+        LogId longest = latest(heard.stream(), Profile::lastEntry, null);
         int needed = Roster.ofVoters(voters).overlap();
         boolean empty = own.getIndex() == 0 && longest.getIndex() == 0;
         boolean allAnswered = witnesses.size() == others.size();
         // An unseen leader may still count what this node acknowledged, for entries that no witness has yet.
         // Without the leader, an entry could reach one that has answered, and then leave one that has yet to.
         boolean settled = isLeaderAmong(witnesses, mark) || survey.repeats(previous, others);
-        if (witnesses.stream().filter(Profile::trusted).count() >= needed && settled) {
-            admit(Comparators.max(longest, mark), witnesses, catchingUp());
+        if (survey.trusted(others) >= needed && settled) {
+            admit(Comparators.max(longest, mark), heard, catchingUp());
         } else if (!allAnswered) {
-            doubt("Its disk is %s, so it waits to compare logs with %s".formatted(condition(), survey.silent(others)));
+            doubt(waitingFor(survey.silent(others)));
         } else if (stored == null) {
             doubt("Its disk is %s, and it cannot read its progress mark in storage".formatted(condition()));
         } else if (!reaches(Comparators.max(own, longest), Comparators.max(mark, stored.closing()))) {
@@ -254,12 +265,19 @@ public final class DiskGuard {
         } else if (count(Memory.WHOLE, witnesses) < (empty ? witnesses.size() + 1 : needed)) {
             doubt("Its disk is %s, and it waits for the others to read their marks".formatted(condition()));
         } else if (settled) {
-            admit(Comparators.max(longest, mark), witnesses, catchingUp());
+            admit(Comparators.max(longest, mark), heard, catchingUp());
         }
     }
 
-    private List<Member> otherVoters() {
-        return voters.stream().filter(voter -> !voter.equals(config.self())).toList();
+    /** A change of voters may never be committed, and the former ones may have gone on without it. */
+    private boolean hasHeardFormerVoters(Survey survey) {
+        List<Member> former = others(formerVoters);
+        return survey.silent(former).isEmpty()
+                || survey.trusted(former) >= Roster.ofVoters(formerVoters).overlap();
+    }
+
+    private List<Member> others(List<Member> nodes) {
+        return nodes.stream().filter(voter -> !voter.equals(config.self())).toList();
     }
 
     /** Whether one of them leads a term that none of them has passed, nor an entry that this node has held. */
@@ -295,6 +313,10 @@ public final class DiskGuard {
         engine.allowCandidacy();
         floor = new LogId();
         trusted = true;
+    }
+
+    private String waitingFor(List<String> silent) {
+        return "Its disk is %s, so it waits to compare logs with %s".formatted(condition(), silent);
     }
 
     private String catchingUp() {

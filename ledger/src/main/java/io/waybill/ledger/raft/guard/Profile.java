@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  * @param life a random number, which changes when the node restarts, or 0 from a release that never vouches
  * @param witness whether it was a trusted voter and not vouching, just before it read {@code lastEntry}
  * @param reservedTerm the last term that it knows to be reserved, or 0 from a release that reserves none
+ * @param formerVoters the voters before a change that its log has only the beginning of, or none
  */
 public record Profile(
         long cluster,
@@ -39,7 +40,8 @@ public record Profile(
         boolean storesMarks,
         long life,
         boolean witness,
-        long reservedTerm) {
+        long reservedTerm,
+        List<Member> formerVoters) {
     /** Whether a node's log reaches the marks that it left elsewhere. */
     public enum Memory {
         UNKNOWN,
@@ -56,13 +58,13 @@ public record Profile(
         LogIds.write(lastEntry, out).number(term).number(termLed);
         Stream.of(mark, askersMark).forEach(id -> LogIds.write(id, out));
         out.fixed(wallMillis).fixed(ledgerMillis).flag(clockConfirmed);
-        return Member.writeAll(voters, out)
+        Member.writeAll(voters, out)
                 .tag(memory.ordinal())
                 .flag(storesMarks)
                 .fixed(life)
                 .flag(witness)
-                .number(reservedTerm)
-                .pack();
+                .number(reservedTerm);
+        return Member.writeAll(formerVoters, out).pack();
     }
 
     static Profile unpack(byte[] bytes) {
@@ -84,6 +86,7 @@ public record Profile(
                 in.flag(),
                 in.hasMore() ? in.fixed() : 0,
                 in.hasMore() && in.flag(),
-                in.hasMore() ? in.number() : 0);
+                in.hasMore() ? in.number() : 0,
+                in.hasMore() ? Member.readAll(in) : List.of());
     }
 }

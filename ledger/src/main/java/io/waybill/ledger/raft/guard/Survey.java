@@ -51,6 +51,10 @@ public record Survey(Map<Member, Profile> profiles) {
         });
     }
 
+    long trusted(Collection<Member> members) {
+        return of(members).stream().filter(Profile::trusted).count();
+    }
+
     List<String> silent(Collection<Member> members) {
         return members.stream()
                 .filter(member -> !profiles.containsKey(member))

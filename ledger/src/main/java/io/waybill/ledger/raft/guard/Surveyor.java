@@ -91,7 +91,8 @@ public final class Surveyor {
                     marks.areStored(),
                     engine.life(),
                     witness,
-                    marks.terms().last());
+                    marks.terms().last(),
+                    engine.formerVoters());
             return CompletableFuture.completedFuture(profile.pack());
         });
     }
@@ -101,6 +102,7 @@ public final class Surveyor {
         Set<Member> asked = new HashSet<>(roster.voters());
         if (!guard.isTrusted()) {
             asked.addAll(guard.voters());
+            asked.addAll(guard.formerVoters());
             asked.addAll(config.founders());
             asked.addAll(requireNonNullElse(marks.laterMembers(), List.of()));
         }

@@ -46,8 +46,7 @@ final class TermRecovery {
         List<Member> others =
                 roster.voters().stream().filter(voter -> !voter.equals(self)).toList();
         List<Profile> answers = survey.of(others);
-        boolean enough = answers.stream().filter(Profile::trusted).count() >= roster.overlap()
-                || survey.continues(previous, others);
+        boolean enough = survey.trusted(others) >= roster.overlap() || survey.continues(previous, others);
         previous = survey;
         // During a change of voters, the winner may have had a majority of other voters than this node's.
         Set<Member> voters = Set.copyOf(roster.voters());

@@ -29,7 +29,7 @@ class SurveyTest {
         byte[] packed = profile(1, 10).pack();
 
         assertThat(Profile.unpack(packed)).isEqualTo(profile(1, 10));
-        assertThat(Profile.unpack(Arrays.copyOf(packed, packed.length - Long.BYTES - 2)))
+        assertThat(Profile.unpack(Arrays.copyOf(packed, packed.length - Long.BYTES - 3)))
                 .returns(new LogId(10, 1), Profile::lastEntry)
                 .returns(false, Profile::witness);
     }
@@ -57,6 +57,7 @@ class SurveyTest {
                 true,
                 life,
                 true,
-                0);
+                0,
+                List.of());
     }
 }
