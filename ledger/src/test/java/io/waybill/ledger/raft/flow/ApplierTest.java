@@ -33,7 +33,7 @@ class ApplierTest {
     void aLongLogIsAppliedAFewMegabytesAtATime(@TempDir Path folder) {
         try (Store store = Store.open(folder)) {
             ApplyLag backlog = new ApplyLag(null, null);
-            Reads reads = new Reads(null, null, null, null, backlog, () -> true, null, null);
+            Reads reads = new Reads(null, null, null, null, backlog, () -> true, null, _ -> null);
             Applier applier = new Applier(store, null, proposer, reads, new Digests(store, null, null), backlog);
             AtomicLong index = new AtomicLong(1);
             List<Long> unapplied = new ArrayList<>();
