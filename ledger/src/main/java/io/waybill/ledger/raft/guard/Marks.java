@@ -20,6 +20,7 @@ import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.LogIds;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -253,12 +254,22 @@ public final class Marks {
     private boolean save(List<Member> present) {
         if (!config.founders().containsAll(present)) {
             // A write that landed late may have brought earlier members back. A removed node makes no progress.
-            if (!own().equals(progress.written) && rewrites.tryAcquire()) {
+            if (!own().equals(progress.written) && rewrites.tryAcquire() && !storageLists(present)) {
                 members.written = null;
             }
             var _ = members.write(present);
         }
         return progress.write(own());
+    }
+
+    /** Reading spares a write, of which a bucket with versioning would keep every one. */
+    private boolean storageLists(List<Member> present) {
+        try {
+            return Arrays.equals(config.marks().read(membersName()), pack(present, Member::writeAll));
+        } catch (RuntimeException e) {
+            complain(e);
+            return false;
+        }
     }
 
     /** The first location's lanes can be written from then on, whether or not the other locations answer. */
