@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
@@ -97,7 +98,7 @@ public final class Marks {
     private long idleCalls;
     private volatile long storedAt;
     private volatile long publishedAt;
-    private volatile long writeNanos;
+    private final AtomicLong writeNanos = new AtomicLong();
     private int turn;
     private final AtomicReference<LogId> own = new AtomicReference<>(new LogId());
     private volatile LogId resumeAt = new LogId();
@@ -221,7 +222,7 @@ public final class Marks {
 
     /** How long its last few background marks took to store, on average. */
     public Duration writeTime() {
-        return Duration.ofNanos(writeNanos);
+        return Duration.ofNanos(writeNanos.get());
     }
 
     /** Writes at every call while commands are applied, and otherwise at every fifth. One thread calls this. */
@@ -231,7 +232,7 @@ public final class Marks {
             if (save(present)) {
                 storedAt = config.clock().nanoTime();
                 publishedAt = began;
-                writeNanos += (storedAt - began - writeNanos) / 8;
+                writeNanos.accumulateAndGet(storedAt - began, (mean, last) -> mean + (last - mean) / 8);
             }
         }
     }
