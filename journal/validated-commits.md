@@ -48,9 +48,8 @@ the owner reads the head's newer manifests, which merging keeps to a few dozen, 
   lists, 64 at a time. That was not measured.
 - Format 1 has no sequence numbers, so a deleted entry does not say who added it. One that matches is a doubt.
 
-Under the lock only what landed since the search is left. If a manifest of that is not in memory, the attempt ends before it has changed
-anything, and the next one reads it first. Eight such misses are a 409, which earns a turn. A manifest of the writer's own that is
-over 256 KB and must be split is still read under the lock, as in any rebase.
+Under the lock only what landed since the search is left. If a manifest of that is not in memory, the build
+[gives up the lock](building-without-waiting.md) to read it. Eight such builds are a 409, which earns a turn.
 
 ## Wrong guesses
 

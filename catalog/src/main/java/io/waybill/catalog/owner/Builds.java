@@ -80,7 +80,7 @@ final class Builds {
     /** One build's hold on its locks. Its end and a wait race to settle whether it keeps them. */
     private final class Hold implements CriticalSection.Hold {
         private final Runnable unlock;
-        private final AtomicBoolean hasWaited = new AtomicBoolean();
+        private final AtomicBoolean hasTimer = new AtomicBoolean();
         private final AtomicBoolean isSettled = new AtomicBoolean();
 
         Hold(Runnable unlock) {
@@ -89,12 +89,16 @@ final class Builds {
 
         @Override
         public void beforeWait() {
-            if (hasWaited.getAndSet(true)) {
-                return;
-            }
-            if (lostBuilds < MAX_LOST_BUILDS && lostTime.compareTo(MAX_LOST_TIME) < 0) {
+            if (lostBuilds >= MAX_LOST_BUILDS || lostTime.compareTo(MAX_LOST_TIME) >= 0) {
+                giveUpLater();
+            } else if (!hasTimer.get()) {
                 giveUp();
-            } else {
+            }
+        }
+
+        @Override
+        public void giveUpLater() {
+            if (!hasTimer.getAndSet(true)) {
                 var _ = platform.after(MAX_LOST_TIME.plus(lostTime.multipliedBy(2)))
                         .thenRun(this::giveUp);
             }

@@ -9,6 +9,7 @@ import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -97,14 +98,16 @@ class BuildsTest {
     @Test
     void aCommitThatKeepsBeingOvertakenKeepsTheLockInTheEnd() {
         loseThreeBuilds();
-        List<CompletableFuture<Boolean>> rivals = new ArrayList<>();
-        duringRead = () -> {
-            rivals.add(start(List.of(lane), () -> {}));
-            awaitTimers(2);
-        };
 
-        assertThat(build(builds, List.of(lane), () -> warehouse.exists(FILE))).isTrue();
-        assertThat(rivals.getFirst()).succeedsWithin(SOON).isEqualTo(true);
+        assertRivalWaitsFor(() -> warehouse.exists(FILE));
+    }
+
+    @Test
+    void commitsWaitForWorkThatEachOfThemWouldRepeat() {
+        assertRivalWaitsFor(() -> {
+            CriticalSection.leaveLater();
+            var _ = warehouse.read(FILE);
+        });
     }
 
     @Test
@@ -165,6 +168,17 @@ class BuildsTest {
         }
 
         commits.forEach(commit -> assertThat(commit).succeedsWithin(SOON).isEqualTo(true));
+    }
+
+    private void assertRivalWaitsFor(Runnable read) {
+        List<CompletableFuture<Boolean>> rivals = new ArrayList<>();
+        duringRead = () -> {
+            rivals.add(start(List.of(lane), () -> {}));
+            awaitTimers(2);
+        };
+
+        assertThat(build(builds, List.of(lane), read)).isTrue();
+        assertThat(rivals.getFirst()).succeedsWithin(SOON).isEqualTo(true);
     }
 
     private void loseThreeBuilds() {

@@ -23,6 +23,8 @@ public final class CriticalSection {
         void beforeWait();
 
         void giveUp();
+
+        void giveUpLater();
     }
 
     /** @param reads what the commit's earlier builds have read */
@@ -46,6 +48,13 @@ public final class CriticalSection {
     public static void leaveAtOnce() {
         if (CURRENT.isBound()) {
             CURRENT.get().hold.giveUp();
+        }
+    }
+
+    /** The same before work that each commit behind this one would begin as well, so that they had better wait a little. */
+    public static void leaveLater() {
+        if (CURRENT.isBound()) {
+            CURRENT.get().hold.giveUpLater();
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.memory.NoRoom;
@@ -111,6 +112,7 @@ public final class ManifestMerger {
         KnownDirectories own = KnownDirectories.before(draft);
         if (list.stream().filter(mergeable(table, content)).count() >= OVERDUE * minCount(table)) {
             // Merges have been outrun or spoilt. This commit waits for a small one, or every stock writer would.
+            CriticalSection.leaveLater();
             Merge merge = merge(table, sources.subList(0, sources.size() / 2 + 1), own);
             return merge == null ? list : requireNonNull(merge.applyTo(list, uploads));
         }
