@@ -42,6 +42,9 @@ alternative is to keep every Spark INSERT strict, which is the 1.9 a second. The
 
 A statement that was planned under `serializable`, and commits after its table was changed to `snapshot`, is judged by the new level. Its retry would use the old.
 
+One rule was too strict at first. New numbers were given only to a snapshot that declares all its changes, and a model of RisingWave's promotion, which just leaves
+its parent's manifests out, still lost every try to another branch. On its own parent only the added files need declaring.
+
 ## Which appends are blind, afterwards
 
 `over-appends` passes only blind appends. Otherwise two MERGEs that match no row, both labelled `append`, would pass each other.
@@ -65,6 +68,7 @@ the commits that did overtake this one. `RebaseConsentTest` applies what the mes
 ## Tests
 
 `DefaultRebaseTest` stages 17 models of statements on two tables, and has Iceberg's real retry commit on the second whatever the catalog lands on the first.
+It fails if the engine's name is taken for evidence, or if other overwrites pass appends at snapshot isolation; both were tried.
 `RacingStatementsTest` does the same with the engines themselves, in 21 races. It confirmed the two results that look like bugs and are not: Spark's MERGE with only
 `WHEN NOT MATCHED`, and its full MERGE at snapshot isolation, each double a key on a strict table too.
 
@@ -82,7 +86,7 @@ The mixed load has 24 stock writers that append, and 16 of ours that mostly dele
 | Manifests read before the lock, on quiet cores | 27 | 566 | 734 | 1 of 14 | 3,729 |
 | The same, on shared cores | 35 | 561 | 746 | 1 of 14 | 3,645 |
 | Compactions send their checks | 35 | 594 | 765 | 4 of 14 | 868 |
-| The same, with another seed and five times the compactions | 50 | 541 | 760 | all but 77 of about 90 | 875 |
+| The same, with another seed and five times the compactions | 50 | 541 | 760 | 14 of 91 | 875 |
 
 The first run's tail is its first 28 s; after that each second's p99 was near 800 ms. The likely cause is cold JVMs on starved cores, so the second row does not show what
 reading before the lock gains, and that was not measured alone. In the second run the sample of real Iceberg clients, about 140 commits, had a p99 of 1,093 ms.

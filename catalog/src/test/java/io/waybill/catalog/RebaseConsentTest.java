@@ -14,11 +14,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.waybill.catalog.EngineStatement.Plan;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.ManifestListWriter;
+import io.waybill.tables.state.SnapshotInfo;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +143,30 @@ class RebaseConsentTest {
         catalog.append("t");
 
         assertThat(send(late).status()).isEqualTo(409);
+    }
+
+    @Test
+    void anOverwriteThatLeavesManifestsOutLandsBesideAnotherBranch() throws IOException {
+        table.manageSnapshots().createBranch("side").commit();
+        long base = table.currentSnapshot().snapshotId();
+        DataFile only = catalog.newFile(0);
+        Prepared overwrite = Prepared.of(
+                table, it -> it.newOverwrite().deleteFile(first).addFile(only).commit());
+        Snapshot sent = overwrite.snapshot();
+        List<Manifest> list = ManifestListReader.read(
+                sent.manifestListLocation(),
+                catalog.io.newInputFile(sent.manifestListLocation()).newStream().readAllBytes());
+        catalog.io.addFile(
+                sent.manifestListLocation(),
+                ManifestListWriter.write(
+                        2,
+                        SnapshotInfo.of(sent),
+                        list.stream().filter(Manifest::hasLiveFiles).toList()));
+        assertLands(prepare(SPARK_INSERT, "side"));
+
+        assertLands(overwrite);
+        assertThat(table.currentSnapshot().parentId()).isEqualTo(base);
+        assertThat(ScannedFiles.tasks(table, "main")).containsOnlyKeys(only.location());
     }
 
     @Test

@@ -116,6 +116,10 @@ public final class RebaseRules {
      * @param isValidated whether its own checks have passed, so that its summary decided nothing
      */
     public static void requireFiles(Delta delta, int formatVersion, boolean isValidated) {
+        if (!delta.exact()) {
+            throw Refusal.lostRace(
+                    "Cannot rebase: snapshot " + delta.snapshot().id() + " does not declare all its changes");
+        }
         requireRenumberable(delta);
         List<FileEntry> deletes = Delta.filter(delta.added(), file -> !file.isData());
         if (formatVersion >= 3 && deletes.stream().anyMatch(file -> !file.isVector() && !file.deletesByEquality())) {
@@ -141,9 +145,17 @@ public final class RebaseRules {
         };
     }
 
-    /** A file that spells out its row ids, or that no entry declares, would keep numbers that a rival has taken. */
+    /**
+     * A file that spells out its row ids, or that is added undeclared, would keep numbers that a rival has taken. A snapshot
+     * may leave manifests out undeclared, if its own hold only the files that it adds.
+     */
     public static void requireRenumberable(Delta delta) {
-        if (!delta.exact() || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
+        long id = delta.snapshot().id();
+        boolean declaresNewFiles = delta.exact()
+                || delta.created().stream()
+                        .allMatch(own -> own.manifest().snapshotId() == id
+                                && own.entries().stream().allMatch(entry -> entry.wasAddedBy(id)));
+        if (!declaresNewFiles || delta.added().stream().anyMatch(FileEntry::hasRowId)) {
             throw Refusal.lostRace(
                     "Cannot rebase: the files of snapshot " + delta.snapshot().id() + " cannot be given new numbers");
         }
