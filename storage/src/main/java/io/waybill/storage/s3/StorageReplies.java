@@ -1,6 +1,7 @@
 package io.waybill.storage.s3;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Iterables;
 import java.util.Collection;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -8,9 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Tells storage's reply about a file from a gateway's static page, which can have a 200 and an ETag too. */
 final class StorageReplies {
-    /** Not CloudFront's, which are on its error pages as well. */
-    private static final Pattern STORAGES_HEADER = Pattern.compile("(?i)x-(amz-(?!cf-)|goog-).+");
-
     /** A web server makes its ETags of a file's time and size. */
     private static final Pattern DIGEST = Pattern.compile("(W/)?\"?\\p{XDigit}{32}(-\\d+)?\"?");
 
@@ -23,10 +21,19 @@ final class StorageReplies {
     static boolean isStorages(Collection<String> names, Function<String, @Nullable String> header) {
         String etag = header.apply("etag");
         return etag != null
-                && (names.stream().anyMatch(STORAGES_HEADER.asMatchPredicate())
+                && (Iterables.any(names, StorageReplies::isStoragesHeader)
                         || DIGEST.matcher(etag).matches()
                         || (BLOB_SERVICES_ETAG.matcher(etag).matches()
                                 && "application/octet-stream".equals(header.apply("content-type"))));
+    }
+
+    /** CloudFront's do not count, since they are on its error pages as well. */
+    private static boolean isStoragesHeader(String name) {
+        return (hasPrefix(name, "x-amz-") && !hasPrefix(name, "x-amz-cf-")) || hasPrefix(name, "x-goog-");
+    }
+
+    private static boolean hasPrefix(String name, String prefix) {
+        return name.regionMatches(true, 0, prefix, 0, prefix.length());
     }
 
     /** An empty page that a gateway keeps in S3 differs only in this from the reply to an upload. */
