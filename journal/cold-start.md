@@ -2,7 +2,7 @@
 
 **Problem.** A new cluster needed 45 s under the peak to reach its rate, and a restarted node spent five cores for 20 s. In a profile of three
 nodes at a fifth of the peak, taken 85 s after their start, the compilers still had 28% of the CPU. The aim was a node that serves at once.
-**That is missed.** A node now needs about half as long, and its first 8 s are no better.
+**That is missed.** A new local cluster needs about half as long or less. A restarted node needs 12 to 16 s where it needed 20, and its first 8 s are little better.
 
 ## Where a start goes
 
@@ -47,6 +47,10 @@ An earlier series had 800 commits a second and 42 s for each start. That was too
 | An AOT cache | 53 | 3.1 |
 | C1 alone | 4 | 4.4 |
 
+We feared that less inlining would cost CPU once warm. In a pair of two-minute starts at 480 a second, both with the full heap, a commit took 4.4 to 5.2 ms in the second
+minute with the JVM's limits, and 2.9 to 4.4 with ours. The machine's other load varied, so we claim only that ours is no slower. The compilers took 61 and 33 CPU-seconds.
+Both nodes had their usual latency from 16 s on. So with cores to spare, less inlining saves CPU and little time.
+
 ## What was chosen, on three nodes
 
 Less inlining, a heap that starts at its full size, and four compiler threads for each node of a local cluster on 32 cores. It had two, which is one for C2.
@@ -70,6 +74,7 @@ The options are every JVM's. On a machine with 125 GB, `waybill --version` now t
 | An AOT cache (JEPs 483 and 515) | We had expected most from it. It stores classes and profiles but no code, so the compilers do the same work, and the node was no sooner at its speed. Its 95 MB suit one build of the JDK, so each installation would have to train its own. Ours was trained for 35 s at a light load, and a longer training was not tried |
 | Trap limits at 0, as in [set-aside/taking-over.md](set-aside/taking-over.md) | 16% more CPU at all times in our one start, and 5 to 10% there, to spare a recompilation that less inlining should halve. We did not measure a failover's recompilation again |
 | A warm-up on a catalog in memory | Not built. The work is the same tens of CPU-seconds, during which the node would serve nothing, and every test's cluster would pay or need a switch. It would leave Raft and the store cold, and teach the compiler the wrong classes for the ledger. A returning node's small first share of the tables is a warm-up on the right code |
+| More than four carrier threads for a local cluster's node | Not timed. Carriers were 36% of a node's CPU in a profile, so four suit a node of some eleven cores, which is more than it gets on a shared machine |
 | Another collector | Not tried again. [set-aside/event-loops.md](set-aside/event-loops.md) has ZGC, and in our profiles G1 took under 2% once warm. Compact object headers were on already |
 
 The floor is a JVM that has to compile: about 25 CPU-seconds for that, and as much again in slow code meanwhile. Only compiled code that outlives the process would remove it.

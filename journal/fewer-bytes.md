@@ -12,9 +12,16 @@ The peak's mix with slow blobs and no existing keys, for 40 s. Each row is one r
 | --- | --- | --- | --- | --- |
 | Before (`b49b1ba`) | 60 | 31 | 40 | 131 |
 | Dictionaries, the quick encoder, counted names, and deltas between nodes | 28 | 20 | 6 | 54 |
+| Manifests without their fields' descriptions, and records deflated from 2 KB on | 28 | 21 | 6 | 55 |
+| Lists without them too, and records deflated from 1 KB on | 28 | 18 | 6 | 52 |
 
 The deltas touch only the third column, and the chunks alone make the first two. A stock commit on a hot table gets 176 KB of replies
-where it got 386, and on a small one 14 where it got 36. The first run was overloaded, which changes bytes little.
+where it got 386, and on a small one 14 where it got 36. The last row is 0.40 of the first, and 0.38 of the 137 KB that 6335daf took in another run.
+
+Other work landed between the rows, and the first run was overloaded. The third row should have shown 1 KB less, and we do not know why it did not. Three runs of
+that build at 0.6 of the peak, each with a backlog, gave 51, 52 and 60 KB. So **the target is met by less than runs vary.**
+
+About half of what is left is the hot tables' history, which stock clients ask for four times a commit. A manifest of one file is 5.1 KB, of which 4.9 are its two schemas.
 
 ## Where we chose otherwise
 
@@ -37,8 +44,8 @@ Offers wait for cluster format 2, so a node of 6335daf is sent what it knows. Ou
 snapshot of its memory would count the same numbers again, and overwrite live lists in a hot table's directory. The id is in the same
 entry already, so deflate pays only for a match. Manifests keep their random names, since no reply shows them.
 
-**Lists keep their fields' descriptions.** We removed them from both kinds of file, and `StandInTest` failed: the generator writes a stock
-client's lists with the catalog's writer, and they must be like Iceberg's. Two headers would save about 1%, by estimate.
+**Lists have two headers.** When we removed the fields' descriptions, `StandInTest` failed: the generator writes a stock client's lists with the
+catalog's writer, and they must be like Iceberg's. So it has `writeDescribed`.
 
 **A small front that is cut is always compressed quickly,** where 40147dd did so only if one entry went. A client that asks what has changed
 cuts one in most requests. Doing it also for a whole chunk that had merely lost its dictionary took a list of 30 entries to 1.5 times one stream's size,
