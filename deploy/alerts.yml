@@ -75,6 +75,20 @@ groups:
         annotations:
           summary: This cluster was restored or replaced, and deletes no files. If the other one is gone for good, run `waybill cluster take-over`.
 
+      - alert: WaybillArchiveBehind
+        expr: min by (job) (waybill_archive_lag_seconds and waybill_archive_enabled == 1 and waybill_ready == 1) > 10
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive is behind, so a loss of all disks would cost more commits, and drops and deletions wait. The leader's log says why.
+
+      - alert: WaybillNoArchive
+        expr: waybill_archive_enabled == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no archive.location, so a loss of all disks would cost every commit since the last backup."
+
       - alert: WaybillDiskFilling
         expr: waybill_disk_free_bytes / waybill_disk_total_bytes < 0.15
         for: 5m

@@ -1,5 +1,9 @@
 package io.waybill.cli;
 
+import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.server.Node;
+import io.waybill.server.NodeConfig;
+import io.waybill.server.RestoreReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -11,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 
 /**
  * The blob service and catalog nodes as processes on loopback. Unless detached, they die with this process.
@@ -54,6 +59,35 @@ public final class LocalCluster implements AutoCloseable {
             }
         }
         return this;
+    }
+
+    /** Restores the first node from the archive, starts all, and takes the warehouse over. The nodes' data must be gone. */
+    public RestoreReport restore(Consumer<String> progress) {
+        for (LocalService node : nodes) {
+            if (node.isRunning() || Files.exists(node.data().resolve("identity"))) {
+                throw new Failure(
+                        "A restore needs every node stopped and its directory gone, but %s runs or has data in %s."
+                                .formatted(node.id(), node.data()));
+            }
+        }
+        blob.start();
+        save();
+        blob.awaitReady();
+        NodeConfig first = NodeConfig.load(Path.of(nodes.getFirst().data() + ".properties"), System.getenv());
+        RestoreReport report;
+        try {
+            // No node runs, so there is no need to watch the old cluster's marks.
+            report = Node.restore(
+                    first, new RestoreRequest(null, null, RestoreRequest.Fencing.EVEN_IF_RUNNING, progress));
+        } catch (IllegalArgumentException | IllegalStateException | UncheckedIOException e) {
+            throw new Failure("Cannot restore the cluster in " + dir() + ": " + e.getMessage(), e);
+        }
+        nodes.forEach(node -> LocalService.delete(admission(node)));
+        start();
+        progress.accept("The nodes serve. Taking the warehouse over, which takes 30 s");
+        new NodeClient(List.of(leader().uri()), Duration.ofMinutes(3))
+                .post("/v1/admin/takeover", Map.of("halt-running", true));
+        return report;
     }
 
     /** Starts one more node, which does not vote, and waits until it is ready. */

@@ -29,10 +29,16 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--detach", description = "Return once it is ready, and leave it running.")
     private boolean detach;
 
+    @Option(names = "--restore", description = "Rebuild the nodes from the archive, once their directories are gone.")
+    private boolean restore;
+
     @Override
     public Integer call() throws InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        LocalCluster cluster = plan().start();
+        LocalCluster cluster = restore ? plan().build() : plan().start();
+        if (restore) {
+            cluster.restore(out::println).toText().lines().map(Terminal::safe).forEach(out::println);
+        }
         List<LocalService> members =
                 cluster.nodes().stream().filter(LocalService::isRunning).toList();
         for (LocalService node : members) {

@@ -57,6 +57,19 @@ public interface Ledger {
         return 0;
     }
 
+    /**
+     * Completes once the archive holds every command that this node's rows include, so that no restore to its end undoes
+     * them. It completes at once if the ledger keeps no archive.
+     */
+    default CompletableFuture<Void> archived() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** How far back the archive can restore the ledger, or 0 if there is none. */
+    default long restorableMillis() {
+        return 0;
+    }
+
     /** When the ledger was restored from a backup, and so lost whatever came after it, or 0 if it never was. */
     long restoredAtMillis();
 

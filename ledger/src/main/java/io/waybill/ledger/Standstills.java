@@ -50,7 +50,8 @@ public final class Standstills {
         return millisWithin(ledger, LONGEST_WAIT);
     }
 
-    private static long millisWithin(Rows rows, Duration wait, long now) {
+    /** The same for a wait that would end at a given time. */
+    public static long millisWithin(Rows rows, Duration wait, long now) {
         RangeSet<Long> stretches = TreeRangeSet.create(); // Those of different leaders may overlap.
         all(rows).forEach(one -> stretches.add(Range.closedOpen(one.fromMillis, one.untilMillis)));
         long lost = 0;

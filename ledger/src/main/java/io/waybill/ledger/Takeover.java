@@ -13,15 +13,19 @@ public final class Takeover {
     private Takeover() {}
 
     public static Command of(Ledger ledger) {
-        return new Command(null, List.of(), List.of(new Edit.Put(KEY, restoreOf(ledger))));
+        return new Command(null, List.of(), List.of(new Edit.Put(KEY, restoreOf(ledger.restoredAtMillis()))));
     }
 
     public static boolean isRecorded(Ledger ledger) {
-        return Arrays.equals(ledger.rows().get(KEY), restoreOf(ledger));
+        return isRecorded(ledger.rows(), ledger.restoredAtMillis());
+    }
+
+    public static boolean isRecorded(Rows rows, long restoredAtMillis) {
+        return Arrays.equals(rows.get(KEY), restoreOf(restoredAtMillis));
     }
 
     /** The word is for one restore. A backup carries it along, and it must not count for that backup's restore. */
-    private static byte[] restoreOf(Ledger ledger) {
-        return new Packer().number(ledger.restoredAtMillis()).pack();
+    private static byte[] restoreOf(long restoredAtMillis) {
+        return new Packer().number(restoredAtMillis).pack();
     }
 }

@@ -17,14 +17,16 @@ import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the disk guard's progress marks in the warehouse, where losing a node's disk does not lose them. */
-record BlobMarks(FileIO storage, List<String> warehouses) implements MarkStore {
-    private static final String FOLDER = "/_waybill/marks/";
+/** Keeps the disk guard's progress marks, or the archive, in a folder of storage, where losing a node's disk does not lose them. */
+record BlobMarks(FileIO storage, List<String> warehouses, String root) implements MarkStore {
+    BlobMarks(FileIO storage, List<String> warehouses) {
+        this(storage, warehouses, "/_waybill/marks/");
+    }
 
     @Override
     public List<MarkStore> locations() {
         return warehouses.stream()
-                .<MarkStore>map(warehouse -> new BlobMarks(storage, List.of(warehouse)))
+                .<MarkStore>map(warehouse -> new BlobMarks(storage, List.of(warehouse), root))
                 .toList();
     }
 
@@ -51,7 +53,7 @@ record BlobMarks(FileIO storage, List<String> warehouses) implements MarkStore {
     @Override
     public List<String> list(String folder) {
         return files(folder)
-                .map(file -> file.location().substring(file.location().lastIndexOf(FOLDER) + FOLDER.length()))
+                .map(file -> file.location().substring(file.location().lastIndexOf(root) + root.length()))
                 .toList();
     }
 
@@ -86,6 +88,6 @@ record BlobMarks(FileIO storage, List<String> warehouses) implements MarkStore {
     }
 
     private String location(String name) {
-        return LocationUtil.stripTrailingSlash(warehouses.getFirst()) + FOLDER + name;
+        return LocationUtil.stripTrailingSlash(warehouses.getFirst()) + root + name;
     }
 }

@@ -19,6 +19,7 @@ import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
+import io.waybill.ledger.raft.archive.RestoreRequest;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.Service;
@@ -69,6 +70,7 @@ public final class Node implements AutoCloseable {
     private final @Nullable AuditLog audit;
     private final Duration stopDelay;
     private final FileIO storage;
+    private final ArchiveLocation archive;
     private final StorageProbe storageProbe;
     private final RaftLedger raft;
     private final ClusterFormat format;
@@ -90,10 +92,12 @@ public final class Node implements AutoCloseable {
         stopDelay = config.duration(Option.STOP_DELAY);
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
+        archive = new ArchiveLocation(config);
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(MachineClock.withWall(seams.clock()))
                         .tls(security.tls())
+                        .archive(archive.config())
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);
         format = new ClusterFormat(raft, config.id(), ClusterFormat.NEWEST);
@@ -154,6 +158,16 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    /** The same from the archive. */
+    public static RestoreReport restore(NodeConfig config, RestoreRequest request) {
+        try (FileIO storage = openStorage(config);
+                ArchiveLocation archive = new ArchiveLocation(config)) {
+            RestoreReport report = new RestoreReport();
+            RaftLedger.restore(request, raftConfig(config, storage).archive(archive.config()), report);
+            return report;
+        }
+    }
+
     /** Saves all that a stopped node holds as a backup. */
     public static void salvage(NodeConfig config, Path backup) {
         try (FileIO storage = openMountedStorage(config)) {
@@ -183,6 +197,7 @@ public final class Node implements AutoCloseable {
                     ledger, marks(config, storage), () -> raft.status().leader() != null, Node::halt);
         } catch (ConfigException e) {
             raft.close();
+            archive.close();
             storage.close();
             throw e;
         }
@@ -200,6 +215,7 @@ public final class Node implements AutoCloseable {
                         security.authenticates(),
                         cluster::health,
                         storageProbe::silence,
+                        raft::archiveLag,
                         security::uriOf,
                         metrics,
                         raft.messenger())
@@ -277,6 +293,7 @@ public final class Node implements AutoCloseable {
         metrics.close();
         carriers.close();
         raft.close();
+        archive.close();
         storage.close();
         if (audit != null) {
             audit.close();

@@ -37,6 +37,8 @@ enum Option {
     STOP_DELAY("stop.delay", "500ms"),
     HASH_INTERVAL("hash.interval", "6h"),
     BACKUP_DIR("backup.dir", ""),
+    ARCHIVE_LOCATION("archive.location", ""),
+    ARCHIVE_RETENTION("archive.retention", ""),
     INSECURE("insecure", "false"),
     TLS_CERTIFICATE("tls.certificate", ""),
     TLS_KEY("tls.key", ""),

@@ -66,6 +66,13 @@ final class SecurityConfig {
         }
     }
 
+    /** Whether the whole cluster is on this machine, and shows all that it holds to anyone there. */
+    static boolean isLocalAndOpen(NodeConfig config) {
+        return config.text(Option.ADMIN_SECRET).isEmpty()
+                && config.text(Option.OIDC_ISSUER).isEmpty()
+                && isLoopback(config.self().host());
+    }
+
     boolean authenticates() {
         return oidc != null || isAnySet(Option.ADMIN_SECRET);
     }

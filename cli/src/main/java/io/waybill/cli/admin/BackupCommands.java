@@ -1,15 +1,24 @@
 package io.waybill.cli.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.cli.Failure;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.archive.RestoreRequest;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.Digest;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
+import io.waybill.server.RestoreReport;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,18 +65,69 @@ public final class BackupCommands {
         }
     }
 
-    @Command(description = "Begin a new cluster from a backup. Run it for one member; the others copy from that one.")
+    @Command(
+            description =
+                    "Begin a new cluster from a backup or the archive. Run it for one member; the others copy from that one.")
     void restore(
             @Mixin Output output,
-            @Parameters(paramLabel = "DIRECTORY") Path backup,
-            @Option(names = "--config", required = true, paramLabel = "FILE") Path config) {
-        NodeConfig node = NodeConfig.load(config, System.getenv());
-        try {
-            Node.restore(node, backup);
-        } catch (IllegalArgumentException | IllegalStateException | UncheckedIOException e) {
-            throw new Failure("Cannot restore " + backup + ": " + e.getMessage(), e);
+            @Parameters(
+                            paramLabel = "DIRECTORY",
+                            arity = "0..1",
+                            description = "The backup, unless --archive is given.")
+                    @Nullable
+                    Path backup,
+            @Option(names = "--config", required = true, paramLabel = "FILE") Path config,
+            @ArgGroup(exclusive = false) @Nullable ArchiveOptions archive) {
+        if ((backup == null) == (archive == null)) {
+            throw new Failure.Usage("Give either a backup's DIRECTORY or --archive.");
         }
-        output.done("Restored " + backup + " into " + node.dataDirectory()
-                + ". The new cluster deletes no files until you run `waybill cluster take-over`.");
+        NodeConfig node = NodeConfig.load(config, System.getenv());
+        String source = backup == null ? "the archive" : backup.toString();
+        String done = "Restored " + source + " into " + node.dataDirectory()
+                + ". The new cluster deletes no files, and archives nothing, until you run `waybill cluster take-over`.";
+        try {
+            if (archive == null) {
+                Node.restore(node, requireNonNull(backup));
+                output.done(done);
+            } else {
+                RestoreReport report = Node.restore(node, archive.request(output::progress));
+                output.report(report.toJson().put("result", done), report.toText() + "\n" + done);
+            }
+        } catch (IllegalArgumentException | IllegalStateException | UncheckedIOException | UnavailableException e) {
+            throw new Failure("Cannot restore " + source + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** What a restore from the archive is to do. */
+    static final class ArchiveOptions {
+        @Option(
+                names = "--archive",
+                required = true,
+                description = "Restore the archive that the settings name. The old cluster can then never start again.")
+        boolean archive;
+
+        @Option(
+                names = "--to",
+                paramLabel = "TIME",
+                description = "Go back to a time, such as 2027-01-08T14:30:00Z. Default: the archive's end.")
+        private @Nullable Instant until;
+
+        @Option(names = "--cluster", paramLabel = "ID", description = "Which cluster, if the archive holds several.")
+        private @Nullable String cluster;
+
+        @Option(names = "--drill", description = "Leave the old cluster alone, and let it run.")
+        private boolean drill;
+
+        @Option(names = "--halt-running", description = "Restore even if the old cluster runs, and halt it.")
+        private boolean haltRunning;
+
+        RestoreRequest request(Consumer<String> progress) {
+            if (drill && haltRunning) {
+                throw new Failure.Usage("A drill halts nothing. Leave out --drill or --halt-running.");
+            }
+            RestoreRequest.Fencing fencing =
+                    haltRunning ? RestoreRequest.Fencing.EVEN_IF_RUNNING : RestoreRequest.Fencing.IF_STOPPED;
+            return new RestoreRequest(cluster, until, drill ? RestoreRequest.Fencing.NONE : fencing, progress);
+        }
     }
 }

@@ -14,7 +14,7 @@ public final class ClusterCommands {
     @Command(description = "Show each node's role, state and lag. Fails unless all are ready.")
     void status(@Mixin Remote remote) {
         JsonNode nodes = remote.client().get("/v1/admin/overview").path("nodes");
-        remote.table(nodes, "id", "uri", "role", "term", "applied", "lag", "state");
+        remote.table(nodes, "id", "uri", "role", "term", "applied", "lag", "archive-lag-seconds", "state");
         if (!nodes.valueStream().allMatch(node -> node.path("state").asText().equals("ready"))) {
             throw new Failure("Not every node is ready.");
         }

@@ -53,6 +53,16 @@ class Output {
         print(object().put("result", message), List.of(List.of(Terminal.safe(message))));
     }
 
+    /** Prints a result that people read as prose. */
+    void report(JsonNode value, String text) {
+        print(value, text.lines().map(line -> List.of(Terminal.safe(line))).toList());
+    }
+
+    /** Says how a long command is getting on, on standard error so that the result stays apart. */
+    void progress(String line) {
+        command.commandLine().getErr().println(Terminal.safe(line));
+    }
+
     private void print(JsonNode value, List<List<String>> lines) {
         PrintWriter out = command.commandLine().getOut();
         out.print(json ? escaped(value) : aligned(lines));

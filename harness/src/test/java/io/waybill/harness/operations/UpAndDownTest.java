@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableUtil;
 import org.apache.iceberg.catalog.Namespace;
@@ -65,6 +66,38 @@ class UpAndDownTest {
         waybill("up", "--dir", dir, "--detach").output();
         try (RESTCatalog catalog = connect()) {
             assertThat(catalog.listNamespaces()).containsExactly(Namespace.of("kept"));
+        }
+    }
+
+    @Test
+    void upRestoresAClusterWhoseDirectoriesAreGoneAndTakesOver() throws IOException {
+        waybill("up", "--dir", dir, "--port", ports.first(), "--nodes", 4, "--detach")
+                .output();
+        TableIdentifier kept = TableIdentifier.of("depot", "kept");
+        TableIdentifier dropped = TableIdentifier.of("depot", "dropped");
+        try (RESTCatalog catalog = connect()) {
+            catalog.createNamespace(kept.namespace());
+            catalog.createTable(kept, new Schema());
+            catalog.createTable(dropped, new Schema());
+            assertThat(waybill("up", "--dir", dir, "--restore", "--detach").error())
+                    .contains("n1 runs or has data");
+            catalog.dropTable(dropped, false);
+            LocalCluster.in(dir).build().nodes().forEach(LocalService::wipe);
+        }
+        Path config = dir.resolve("n1.properties");
+        assertThat(waybill("backup", "restore", "--config", config).error()).contains("DIRECTORY or --archive");
+        assertThat(waybill("backup", "restore", "--config", config, "--archive", "--to", "2020-01-01T00:00:00Z")
+                        .error())
+                .contains("goes back only to");
+
+        assertThat(waybill("up", "--dir", dir, "--restore", "--detach").output())
+                .contains("Restored every commit up to", "depot.kept", "n4 ");
+        try (RESTCatalog catalog = connect()) {
+            assertThat(catalog.listTables(kept.namespace())).containsExactly(kept);
+            catalog.loadTable(kept)
+                    .updateProperties()
+                    .set("after", "the restore")
+                    .commit();
         }
     }
 

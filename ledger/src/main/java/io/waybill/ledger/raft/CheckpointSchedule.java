@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft;
 
+import io.waybill.ledger.raft.archive.Archiver;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.Survey;
 import io.waybill.ledger.raft.net.Network;
@@ -12,7 +13,7 @@ import java.util.function.LongSupplier;
 /**
  * Decides when to take a checkpoint. A new one replaces the last and drops the log up to it, so it is put off while any
  * member has yet to pass the last: that member would otherwise finish one copy only to need the next. Followers put it
- * off too, since one of them may lead before the member has caught up.
+ * off too, since one of them may lead before the member has caught up. The archive is waited for in the same way.
  */
 final class CheckpointSchedule {
     private static final Duration INTERVAL = Duration.ofMinutes(30);
@@ -26,16 +27,19 @@ final class CheckpointSchedule {
     private final Engine engine;
     private final Network network;
     private final LongSupplier appliedBytes;
+    private final Archiver archiver;
     private final Map<Member, Long> seenLaggingAt = new HashMap<>();
     private List<Member> members = List.of();
     private long takenAtBytes;
     private long takenAt;
 
-    CheckpointSchedule(RaftConfig config, Engine engine, Network network, LongSupplier appliedBytes) {
+    CheckpointSchedule(
+            RaftConfig config, Engine engine, Network network, LongSupplier appliedBytes, Archiver archiver) {
         this.config = config;
         this.engine = engine;
         this.network = network;
         this.appliedBytes = appliedBytes;
+        this.archiver = archiver;
         this.takenAt = config.clock().nanoTime();
     }
 
@@ -49,7 +53,7 @@ final class CheckpointSchedule {
         }
         boolean mayHold = age < LONGEST_HOLD.toNanos()
                 && bytes < Math.min(MOST_HELD_BYTES, DiskTrouble.freeBytes(config.directory()) / 2);
-        if (!mayHold || !isAnyMemberLagging()) {
+        if (!mayHold || !isAnyoneLagging()) {
             takenAtBytes += bytes;
             takenAt += age;
             engine.node().snapshot(_ -> {});
@@ -67,10 +71,13 @@ final class CheckpointSchedule {
         members = now;
     }
 
-    private boolean isAnyMemberLagging() {
+    private boolean isAnyoneLagging() {
         long checkpoint = engine.checkpointIndex();
         if (checkpoint == 0) {
             return false; // the first drops no log
+        }
+        if (archiver.needs(checkpoint)) {
+            return true;
         }
         Survey.take(network, members).profiles().forEach((member, profile) -> {
             if (profile.lastEntry().getIndex() <= checkpoint) {

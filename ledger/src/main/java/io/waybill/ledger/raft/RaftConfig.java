@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.waybill.ledger.raft.archive.ArchiveConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class RaftConfig {
     private boolean diskGuard = true;
     private boolean marksEveryCommit;
     private @Nullable Tls tls;
+    private @Nullable ArchiveConfig archive;
 
     /**
      * @param founders the first voters, who must all be up for a new cluster to begin. A node that is not among them
@@ -63,6 +65,12 @@ public final class RaftConfig {
     /** Told the reason, once, when the ledger has stopped for good. The process should exit. */
     public RaftConfig onHalt(Consumer<String> value) {
         onHalt = value;
+        return this;
+    }
+
+    /** Where the log and checkpoints are shipped, or null for nowhere. */
+    public RaftConfig archive(@Nullable ArchiveConfig value) {
+        archive = value;
         return this;
     }
 
@@ -174,6 +182,10 @@ public final class RaftConfig {
 
     public boolean diskGuard() {
         return diskGuard;
+    }
+
+    public @Nullable ArchiveConfig archive() {
+        return archive;
     }
 
     public @Nullable Tls tls() {

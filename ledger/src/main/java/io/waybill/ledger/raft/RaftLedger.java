@@ -15,6 +15,9 @@ import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.archive.ArchiveConfig;
+import io.waybill.ledger.raft.archive.Restore;
+import io.waybill.ledger.raft.archive.RestoreRequest;
 import io.waybill.ledger.raft.flow.Comparison;
 import io.waybill.ledger.raft.flow.Digests;
 import io.waybill.ledger.raft.guard.DataDirectory;
@@ -26,10 +29,13 @@ import io.waybill.ledger.store.DamageException;
 import io.waybill.ledger.store.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -70,6 +76,27 @@ public final class RaftLedger implements Ledger, AutoCloseable {
      * empty and copy from it.
      */
     public static void restore(Path backup, RaftConfig config) {
+        found(config, DataDirectory.newCluster(), store -> Backups.restore(backup, store));
+    }
+
+    /** The same from the archive. The old cluster is fenced before the new one can start, unless this is a drill. */
+    public static void restore(RestoreRequest request, RaftConfig config, Restore.Observer observer) {
+        ArchiveConfig archive = config.archive();
+        checkArgument(archive != null, "These settings name no archive. Set archive.location");
+        long cluster = DataDirectory.newCluster();
+        TakeoverFence fence = new TakeoverFence(config, () -> cluster, _ -> {});
+        found(config, cluster, store -> {
+            Restore restore = new Restore(archive.storage(), request, fence::isReplaced);
+            request.progress().accept("Restoring cluster " + restore.cluster());
+            if (request.fencing() == RestoreRequest.Fencing.IF_STOPPED) {
+                fence.requireOthersStopped();
+            }
+            boolean isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
+            restore.into(store, isDrill ? () -> {} : () -> fence.replace(restore.cluster()), observer);
+        });
+    }
+
+    private static void found(RaftConfig config, long cluster, Consumer<Path> fillStore) {
         checkArgument(
                 config.founders().contains(config.self()), "Restore on one of the members, not on %s", config.self());
         try (DataDirectory directory = DataDirectory.open(config.directory(), config.self())) {
@@ -77,8 +104,8 @@ public final class RaftLedger implements Ledger, AutoCloseable {
                     directory.cluster() == DataDirectory.NONE && !Files.exists(directory.raft()),
                     "%s has been used by a node. Restore into an empty directory",
                     config.directory());
-            Backups.restore(backup, directory.store());
-            directory.join(DataDirectory.newCluster());
+            fillStore.accept(directory.store());
+            directory.join(cluster);
         }
     }
 
@@ -139,6 +166,21 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> archived() {
+        return replication.archiver.archived();
+    }
+
+    @Override
+    public long restorableMillis() {
+        return replication.archiver.retention().toMillis();
+    }
+
+    /** How far the archive is known to trail this node, if it keeps one. */
+    public Optional<Duration> archiveLag() {
+        return replication.archiver.lag();
+    }
+
+    @Override
     public long restoredAtMillis() {
         return store.restoredAtMillis();
     }
@@ -162,6 +204,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         }
         replication.fence.shutOthersOut(replacing);
         await(propose(Takeover.of(this)));
+        replication.archiver.drain();
     }
 
     /**
@@ -242,6 +285,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     @Override
     public void close() {
         if (status().ready()) {
+            replication.archiver.drain();
             replication.membership.handOver(_ -> true);
         }
         replication.stopVouching();

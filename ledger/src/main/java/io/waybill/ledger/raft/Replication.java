@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.Utils;
+import io.waybill.ledger.raft.archive.Archiver;
 import io.waybill.ledger.raft.bridge.Callbacks;
 import io.waybill.ledger.raft.bridge.Elections;
 import io.waybill.ledger.raft.bridge.Installs;
@@ -70,6 +71,7 @@ final class Replication implements AutoCloseable {
     final Salvage salvage;
     final TakeoverFence fence;
     final UpgradeHold upgradeHold;
+    final Archiver archiver;
 
     private final RaftConfig config;
     private final DataDirectory directory;
@@ -147,6 +149,7 @@ final class Replication implements AutoCloseable {
         repair = new Repair(config, directory, security);
         salvage = new Salvage(config.self(), store, engine, marks, termEnds, forkAlarm, repair);
         upgradeHold = new UpgradeHold(config.directory());
+        archiver = new Archiver(config, directory, store, engine, network, leadership, applyLag);
         store.onDamage(damage -> halt(String.valueOf(damage.getMessage())));
     }
 
@@ -194,6 +197,7 @@ final class Replication implements AutoCloseable {
     public void close() {
         stop("This node is stopping");
         if (!closed.getAndSet(true)) {
+            archiver.close();
             network.close();
             engine.close();
             store.close();
@@ -275,12 +279,15 @@ final class Replication implements AutoCloseable {
         digests.serve(dispatcher);
 
         surveyor.serve(dispatcher, vouching, () -> problem() == null);
+        archiver.start(dispatcher, fence::isReplaced);
         network.listen(dispatcher, hosts);
         started = true;
         every(Duration.ofMillis(100), surveyor::look);
         every(Duration.ofMillis(100), upkeep::tend);
         every(PULSE.multipliedBy(2), vouching::tend);
-        every(Duration.ofMillis(100), new CheckpointSchedule(config, engine, network, applier::commandBytes)::tend);
+        every(
+                Duration.ofMillis(100),
+                new CheckpointSchedule(config, engine, network, applier::commandBytes, archiver)::tend);
         every(Duration.ofMillis(200), () -> {
             marks.terms().keepAheadOf(engine.term());
             termEnds.note(applyLag.applied());
@@ -358,6 +365,7 @@ final class Replication implements AutoCloseable {
         boolean first = stopped.compareAndSet(null, reason);
         if (first) {
             chores.shutdown();
+            archiver.stop();
             proposer.close(reason);
             reads.close(reason);
         }

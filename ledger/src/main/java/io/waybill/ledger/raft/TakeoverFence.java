@@ -144,6 +144,18 @@ final class TakeoverFence {
         clock.sleep(replacing ? READS_LAST : CHANGES_LAST);
     }
 
+    /** Halts one other cluster for good, and returns once it can confirm no further change. */
+    void replace(String other) {
+        storage.locations()
+                .forEach(location -> location.write(REPLACED + other, Longs.toByteArray(cluster.getAsLong())));
+        clock.sleep(CHANGES_LAST);
+    }
+
+    /** Asks storage whether the cluster with an id was replaced. */
+    boolean isReplaced(String other) {
+        return storage.readNumber(REPLACED + other).isPresent();
+    }
+
     /** While a location does not answer, the last word stands, unless another has worse news. */
     void look() {
         synchronized (asking) {

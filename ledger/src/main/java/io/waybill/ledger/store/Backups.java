@@ -5,11 +5,13 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,9 +73,51 @@ public final class Backups {
      */
     public static void restore(Path backup, Path directory) {
         try (Store store = Store.open(directory)) {
-            checkState(store.timeMillis() == 0, "%s already holds a ledger", directory);
+            requireEmpty(store, directory);
             store.restore(backup);
         }
+    }
+
+    /**
+     * The same from a checkpoint that is elsewhere and the log that follows it. The store appears only once it is whole.
+     *
+     * @param download puts the checkpoint's files into an empty directory
+     */
+    public static void restore(Path directory, Consumer<Path> download, Consumer<Store> replay) {
+        try (Store store = Store.open(directory)) {
+            requireEmpty(store, directory);
+        }
+        Path scratch = directory.resolveSibling("restoring");
+        Disk.run(directory, () -> {
+            Disk.delete(directory);
+            Disk.delete(scratch);
+            OwnerOnly.restrict(Files.createDirectory(scratch));
+            try {
+                Path checkpoint = Files.createDirectory(scratch.resolve("checkpoint"));
+                download.accept(checkpoint);
+                try (Store store = Store.open(scratch.resolve("store"))) {
+                    store.install(checkpoint);
+                    Disk.delete(checkpoint);
+                    replay.accept(store);
+                    store.rewind();
+                }
+                Disk.rename(scratch.resolve("store"), directory);
+            } finally {
+                Disk.delete(scratch);
+            }
+        });
+    }
+
+    /** The index and the time of the last entry that a checkpoint includes, without its commands. */
+    public static Entry lastEntry(Path checkpoint) {
+        try (Database database = Database.open(checkpoint, true)) {
+            Position position = Position.of(database);
+            return new Entry(position.index(), position.timeMillis(), ByteBuffer.allocate(0));
+        }
+    }
+
+    private static void requireEmpty(Store store, Path directory) {
+        checkState(store.timeMillis() == 0, "%s already holds a ledger", directory);
     }
 
     private static void build(Path target, Function<Path, @Nullable String> draft) {

@@ -50,7 +50,7 @@ public final class Disk {
         return new DamageException("The ledger's data in %s is damaged: %s".formatted(path, how));
     }
 
-    static boolean isTable(Path file) {
+    public static boolean isTable(Path file) {
         return file.toString().endsWith(".sst");
     }
 
@@ -71,7 +71,7 @@ public final class Disk {
         sync(to.resolve(".."));
     }
 
-    static void delete(Path directory) throws IOException {
+    public static void delete(Path directory) throws IOException {
         if (Files.exists(directory)) {
             MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
         }

@@ -64,11 +64,21 @@ public final class Store extends Replica implements AutoCloseable {
     void restore(Path backup) {
         disk.replace(backup, false, copy -> {
             copy.verifyChecksums();
-            Batch batch = new Batch();
-            Position.restoredFrom(copy).writeTo(batch);
-            copy.write(batch);
-            copy.flush();
+            rewind(copy);
         });
+    }
+
+    /** Makes the content the start of a new log. The store must be closed next. */
+    void rewind() {
+        writes.drain();
+        disk.use(Store::rewind);
+    }
+
+    private static void rewind(Database database) {
+        Batch batch = new Batch();
+        Position.restoredFrom(database).writeTo(batch);
+        database.write(batch);
+        database.flush();
     }
 
     /**

@@ -17,6 +17,7 @@ import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.store.Store;
 import io.waybill.tables.Invariant;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -52,6 +53,16 @@ public record Gauges(
                 "When that was, or 0",
                 () -> ledger.lastComparison().atMillis() / 1000);
         add(to, "deletes.files", "0 until a takeover, if restored or replaced", () -> ledger.mayDeleteFiles() ? 1 : 0);
+        add(
+                to,
+                "archive.enabled",
+                "1 if this node has an archive.location",
+                () -> ledger.archiveLag().isPresent() ? 1 : 0);
+        add(
+                to,
+                "archive.lag.seconds",
+                "How far the archive trails this node",
+                () -> ledger.archiveLag().orElse(Duration.ZERO).toMillis() / 1000.0);
         add(to, "disk.free.bytes", "Free space under data.dir", data.toFile()::getUsableSpace);
         add(to, "disk.total.bytes", "The size of the disk under data.dir", data.toFile()::getTotalSpace);
         FunctionTimer.builder("waybill.log.sync", ledger.logSyncs(), LogSyncs::count, LogSyncs::totalNanos, NANOSECONDS)

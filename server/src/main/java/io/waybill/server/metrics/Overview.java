@@ -21,6 +21,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,7 @@ public final class Overview {
     private final boolean authenticates;
     private final Supplier<RaftStatus> raft;
     private final Supplier<Duration> storageSilence;
+    private final Supplier<Optional<Duration>> archiveLag;
     private final Function<Member, URI> uriOf;
     private final Metrics metrics;
     private final Messenger messenger;
@@ -50,7 +52,13 @@ public final class Overview {
 
     /** What one node says of itself. */
     record Report(
-            String state, long term, long committed, long applied, List<Second> seconds, List<TableActivity> tables) {}
+            String state,
+            long term,
+            long committed,
+            long applied,
+            @Nullable Double archiveLagSeconds,
+            List<Second> seconds,
+            List<TableActivity> tables) {}
 
     /** @param lag log positions behind the furthest node */
     record NodeView(
@@ -60,7 +68,8 @@ public final class Overview {
             String state,
             @Nullable Long term,
             @Nullable Long applied,
-            @Nullable Long lag) {}
+            @Nullable Long lag,
+            @Nullable Double archiveLagSeconds) {}
 
     /** @param seconds newest first */
     record View(List<NodeView> nodes, List<Second> seconds, List<TableActivity> tables) {}
@@ -70,6 +79,7 @@ public final class Overview {
             boolean authenticates,
             Supplier<RaftStatus> raft,
             Supplier<Duration> storageSilence,
+            Supplier<Optional<Duration>> archiveLag,
             Function<Member, URI> uriOf,
             Metrics metrics,
             Messenger messenger) {
@@ -77,6 +87,7 @@ public final class Overview {
         this.authenticates = authenticates;
         this.raft = raft;
         this.storageSilence = storageSilence;
+        this.archiveLag = archiveLag;
         this.uriOf = uriOf;
         this.metrics = metrics;
         this.messenger = messenger;
@@ -103,6 +114,7 @@ public final class Overview {
                 status.term(),
                 status.commitIndex(),
                 status.appliedIndex(),
+                archiveLag.get().map(lag -> lag.toMillis() / 1000.0).orElse(null),
                 metrics.recentSeconds(),
                 withTables ? metrics.busiestTables() : List.of());
     }
@@ -147,10 +159,18 @@ public final class Overview {
         String role = member.id().equals(status.leader()) ? "leader" : seat;
         URI uri = uriOf.apply(member);
         if (report == null) {
-            return new NodeView(member.id(), uri, role, "unreachable", null, null, null);
+            return new NodeView(member.id(), uri, role, "unreachable", null, null, null, null);
         }
         long lag = Math.max(0, furthest - report.applied());
-        return new NodeView(member.id(), uri, role, report.state(), report.term(), report.applied(), lag);
+        return new NodeView(
+                member.id(),
+                uri,
+                role,
+                report.state(),
+                report.term(),
+                report.applied(),
+                lag,
+                report.archiveLagSeconds());
     }
 
     /** Seconds line up by age, since the nodes' clocks need not agree. */

@@ -7,6 +7,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,16 @@ public record Head(
 
     static byte[] key(long tableId) {
         return RowKind.HEAD.of(tableId).pack();
+    }
+
+    /** The table whose head a row's key is, if it is one. */
+    public static OptionalLong tableOf(byte[] key) {
+        Unpacker in = new Unpacker(key);
+        if (key.length < key(0).length || in.tag() != key(0)[0]) {
+            return OptionalLong.empty();
+        }
+        long tableId = in.number();
+        return Arrays.equals(key, key(tableId)) ? OptionalLong.of(tableId) : OptionalLong.empty();
     }
 
     /** Holds while this is the table's version. */

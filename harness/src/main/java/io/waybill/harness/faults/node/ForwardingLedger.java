@@ -59,6 +59,16 @@ class ForwardingLedger implements Ledger {
     }
 
     @Override
+    public CompletableFuture<Void> archived() {
+        return real.archived();
+    }
+
+    @Override
+    public long restorableMillis() {
+        return real.restorableMillis();
+    }
+
+    @Override
     public long restoredAtMillis() {
         return real.restoredAtMillis();
     }

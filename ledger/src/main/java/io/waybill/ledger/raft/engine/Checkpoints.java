@@ -126,7 +126,7 @@ public final class Checkpoints {
      * Lets a follower keep the files that it already has, and see that a copy is whole. A table file never changes, and
      * its tail holds an id that is unique across nodes, so there is no need to read the rest.
      */
-    static LocalFileMeta identify(Path file) throws IOException {
+    public static LocalFileMeta identify(Path file) throws IOException {
         ByteSource bytes = MoreFiles.asByteSource(file);
         ByteSource tail = bytes.slice(Math.max(0, bytes.size() - TAIL_BYTES), TAIL_BYTES);
         return LocalFileMeta.newBuilder()

@@ -286,8 +286,7 @@ public final class Engine implements AutoCloseable {
     }
 
     /** Null if it is not there yet, or no longer. JRaft takes an entry that is dropped as it reads it for damage. */
-    @Nullable
-    LogEntry entryOnDisk(long index) {
+    public @Nullable LogEntry entryOnDisk(long index) {
         return LOG_STORAGE.get(node).getEntry(index);
     }
 

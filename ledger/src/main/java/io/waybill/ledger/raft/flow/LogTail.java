@@ -40,7 +40,7 @@ public final class LogTail {
         }
     }
 
-    private static List<Entry> commandsOf(long index, Round round) {
+    static List<Entry> commandsOf(long index, Round round) {
         List<Entry> entries = new ArrayList<>(List.of(new Entry(index, round.timeMillis(), ByteBuffer.allocate(0))));
         round.parcels().stream()
                 .flatMap(parcel -> parcel.commands().stream())

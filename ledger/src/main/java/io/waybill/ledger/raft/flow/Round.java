@@ -16,7 +16,9 @@ import java.util.List;
  */
 record Round(long timeMillis, List<Parcel> parcels) {
     private static final byte FORMAT = 3;
-    private static final int HEAD_BYTES = 1 + Long.BYTES + Integer.BYTES;
+    static final int TIME_OFFSET = 1;
+    static final int LENGTH_OFFSET = TIME_OFFSET + Long.BYTES;
+    private static final int HEAD_BYTES = LENGTH_OFFSET + Integer.BYTES;
 
     ByteBuffer pack() {
         byte[] plain = Bytes.concat(

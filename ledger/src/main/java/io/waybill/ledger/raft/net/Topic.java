@@ -19,7 +19,8 @@ public enum Topic {
     REPORT(15, Lane.REQUESTS),
     REQUEST(16, Lane.REQUESTS),
     LARGE_REQUEST(17, Lane.LARGE_REQUESTS),
-    MARK(18, Lane.CONTROL);
+    MARK(18, Lane.CONTROL),
+    ARCHIVED(24, Lane.CONTROL);
 
     /** Each lane is a connection of its own, so that a heartbeat never queues behind megabytes. */
     public enum Lane {

@@ -1,0 +1,122 @@
+package io.waybill.ledger.raft.archive;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.raft.MarkStore;
+import io.waybill.ledger.raft.archive.Piece.Checkpoint;
+import io.waybill.ledger.raft.archive.Piece.Segment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import java.util.zip.CRC32C;
+
+/**
+ * One cluster's folder of the archive. Each object ends with its format and a checksum that covers its name too, so one
+ * that was cut, changed or put in another's place is refused. All calls may block, and throw if storage fails.
+ */
+record Archive(MarkStore storage, String cluster) {
+
+    private static final String CLUSTERS = "clusters/";
+    private static final byte FORMAT = 1;
+    private static final int TRAILER_BYTES = 1 + Integer.BYTES;
+
+    /** Every cluster that has shipped to a location. */
+    static List<Archive> allIn(MarkStore storage) {
+        return storage.list(CLUSTERS).stream()
+                .map(name -> name.substring(CLUSTERS.length()))
+                .filter(cluster -> cluster.matches("\\p{XDigit}{16}"))
+                .map(cluster -> new Archive(storage, cluster))
+                .toList();
+    }
+
+    void register() {
+        storage.write(CLUSTERS + cluster, new byte[0]);
+    }
+
+    void unregister() {
+        storage.delete(CLUSTERS + cluster);
+    }
+
+    List<Checkpoint> checkpoints() {
+        return pieces(Checkpoint.FOLDER, Checkpoint::parse);
+    }
+
+    List<Segment> segments() {
+        return pieces(Segment.FOLDER, Segment::parse);
+    }
+
+    List<Segment> segmentsIn(long folder) {
+        return pieces(Segment.FOLDER + folder + "/", Segment::parse);
+    }
+
+    /** The segments that end after one index, and at or before another. */
+    List<Segment> segmentsBetween(long after, long last) {
+        return LongStream.rangeClosed(Segment.folderOf(after), Segment.folderOf(last))
+                .boxed()
+                .flatMap(folder -> segmentsIn(folder).stream())
+                .filter(it -> it.last().getIndex() > after && it.last().getIndex() <= last)
+                .toList();
+    }
+
+    List<StoredFile> filesOf(Checkpoint checkpoint) {
+        return new Unpacker(read(checkpoint.name())).untilEnd(StoredFile::unpack);
+    }
+
+    List<String> list(String folder) {
+        return storage.list(path(folder)).stream()
+                .map(name -> name.substring(path("").length()))
+                .toList();
+    }
+
+    void write(String name, byte[] content) {
+        ByteBuffer object = ByteBuffer.allocate(content.length + TRAILER_BYTES);
+        object.put(content).put(FORMAT).putInt(checksum(name, object.array()));
+        storage.write(path(name), object.array());
+    }
+
+    /** @throws DamagedArchiveException if the object is missing, or is not what was written */
+    ByteBuffer read(String name) {
+        byte[] object = storage.read(path(name));
+        if (object == null) {
+            throw new DamagedArchiveException("The archive lacks " + path(name));
+        }
+        int length = object.length - TRAILER_BYTES;
+        if (length < 0 || ByteBuffer.wrap(object).getInt(length + 1) != checksum(name, object)) {
+            throw new DamagedArchiveException("The archive's " + path(name) + " is damaged: its checksum is wrong");
+        }
+        checkState(
+                object[length] == FORMAT,
+                "The archive's %s has format %s, but this version reads only %s",
+                path(name),
+                object[length],
+                FORMAT);
+        return ByteBuffer.wrap(object, 0, length);
+    }
+
+    void delete(String name) {
+        storage.delete(path(name));
+    }
+
+    String path(String name) {
+        return cluster + "/" + name;
+    }
+
+    private <T extends Piece> List<T> pieces(String folder, Function<String, Optional<T>> parser) {
+        return list(folder).stream()
+                .map(parser)
+                .flatMap(Optional::stream)
+                .sorted(Piece.IN_ORDER)
+                .toList();
+    }
+
+    private int checksum(String name, byte[] object) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(path(name).getBytes(UTF_8));
+        checksum.update(object, 0, object.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+}

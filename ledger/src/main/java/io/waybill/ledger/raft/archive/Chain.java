@@ -1,0 +1,75 @@
+package io.waybill.ledger.raft.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import io.waybill.ledger.raft.archive.Piece.Checkpoint;
+import io.waybill.ledger.raft.archive.Piece.Segment;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A checkpoint, and the segments that lead from it to a restore point with no gap. It is found from names alone, by
+ * walking back from that point, so it passes over what a second shipper repeated and over a history that was lost.
+ *
+ * @param later the segments that may have entries after the restore point
+ */
+record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later) {
+
+    /** Plans a restore to a time, or to the archive's end if that is earlier. */
+    static Chain to(long untilMillis, Archive archive) {
+        List<Checkpoint> all = archive.checkpoints();
+        checkArgument(!all.isEmpty(), "The archive has no checkpoint of cluster %s", archive.cluster());
+        List<Checkpoint> early =
+                all.stream().filter(it -> it.timeMillis() <= untilMillis).toList();
+        checkArgument(
+                !early.isEmpty(),
+                "The archive of cluster %s goes back only to %s",
+                archive.cluster(),
+                Instant.ofEpochMilli(all.getFirst().timeMillis()));
+        return from(early, untilMillis, archive);
+    }
+
+    /** The same from the newest of some checkpoints that will do. */
+    static Chain from(List<Checkpoint> checkpoints, long untilMillis, Archive archive) {
+        List<Segment> log = archive.segments();
+        List<Segment> later =
+                log.stream().filter(it -> it.timeMillis() > untilMillis).toList();
+        Checkpoint newest = checkpoints.getLast();
+        Segment segment = log.stream()
+                .filter(it -> it.timeMillis() >= untilMillis)
+                .findFirst()
+                .orElse(log.isEmpty() ? null : log.getLast());
+        if (segment == null
+                || newest.timeMillis() == untilMillis
+                || newest.last().compareTo(segment.last()) >= 0) {
+            return new Chain(newest, List.of(), later);
+        }
+        Map<LogId, Segment> byLast = log.stream().collect(Collectors.toMap(Segment::last, it -> it, (one, _) -> one));
+        List<Segment> backwards = new ArrayList<>();
+        while (segment != null) {
+            backwards.add(segment);
+            for (Checkpoint checkpoint : checkpoints.reversed()) {
+                if (segment.continues(checkpoint.last())) {
+                    return new Chain(checkpoint, backwards.reversed(), later);
+                }
+            }
+            segment = byLast.remove(segment.after());
+        }
+        throw gapBefore(backwards.getLast(), Stream.concat(log.stream(), checkpoints.stream()), archive);
+    }
+
+    private static DamagedArchiveException gapBefore(Segment segment, Stream<Piece> all, Archive archive) {
+        String remedy = all.filter(piece -> piece.last().compareTo(segment.after()) < 0)
+                .max(Piece.IN_ORDER)
+                .map(piece -> " The last piece before it is %s. To give up all that came later, restore with --to %s"
+                        .formatted(piece.name(), Instant.ofEpochMilli(piece.timeMillis())))
+                .orElse("");
+        return new DamagedArchiveException("The archive has a gap: no piece ends with entry %d, which %s follows.%s"
+                .formatted(segment.after().getIndex(), archive.path(segment.name()), remedy));
+    }
+}

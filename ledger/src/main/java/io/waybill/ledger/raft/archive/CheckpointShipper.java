@@ -1,0 +1,123 @@
+package io.waybill.ledger.raft.archive;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import com.alipay.sofa.jraft.entity.LogId;
+import com.google.common.io.ByteStreams;
+import com.google.common.io.MoreFiles;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.raft.archive.Piece.Checkpoint;
+import io.waybill.ledger.raft.archive.Piece.Segment;
+import io.waybill.ledger.raft.engine.Checkpoints;
+import io.waybill.ledger.raft.engine.Engine;
+import io.waybill.ledger.store.Backups;
+import io.waybill.ledger.store.CheckpointCheck;
+import io.waybill.ledger.store.DamageException;
+import io.waybill.ledger.store.Disk;
+import io.waybill.ledger.store.Entry;
+import io.waybill.ledger.store.Store;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Copies this node's store into the archive, less the files that the newest checkpoint there already has. It runs on a
+ * thread of its own, so the log is shipped meanwhile.
+ *
+ * @param draft a directory on the store's disk, which holds the checkpoint's hard links while they are uploaded
+ */
+record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Engine engine, Path draft) {
+
+    private static final Logger LOG = LoggerFactory.getLogger(CheckpointShipper.class);
+    private static final int UPLOADS_AT_ONCE = 4;
+
+    /** Age counts as well as bytes, since nothing is pruned without a new checkpoint. */
+    boolean isDue() {
+        List<Checkpoint> all = archive.checkpoints();
+        if (all.isEmpty()) {
+            return true;
+        }
+        Checkpoint newest = all.getLast();
+        return store.appliedMillis() - newest.timeMillis() >= config.retention().toMillis() / 2
+                || archive.segmentsBetween(newest.last().getIndex(), store.appliedIndex()).stream()
+                                .mapToLong(Segment::bytes)
+                                .sum()
+                        >= config.checkpointBytes();
+    }
+
+    void ship() throws IOException {
+        Disk.delete(draft);
+        try {
+            upload();
+        } catch (DamageException e) {
+            store.checkBlocks(); // This halts the node, whose store has the same files.
+            throw e;
+        } finally {
+            Disk.delete(draft);
+        }
+    }
+
+    private void upload() throws IOException {
+        List<Checkpoint> earlier = archive.checkpoints();
+        Map<String, StoredFile> reusable = earlier.isEmpty() ? Map.of() : intactFilesOf(earlier.getLast());
+        store.checkpoint(draft);
+        Entry last = Backups.lastEntry(draft);
+        LogId id = new LogId(last.index(), engine.termAt(last.index()));
+        checkState(id.getTerm() != 0, "The log has dropped entry %s meanwhile", last.index());
+        Checkpoint checkpoint = new Checkpoint(id, last.timeMillis(), new SecureRandom().nextLong(1L << 48));
+        archive.register();
+        Packer manifest = new Packer();
+        MoreFiles.listFiles(draft).stream()
+                .gather(Gatherers.mapConcurrent(UPLOADS_AT_ONCE, file -> upload(file, checkpoint, reusable)))
+                .forEachOrdered(file -> file.pack(manifest));
+        // Whoever has stored another checkpoint meanwhile may have pruned the files that this one counts on.
+        if (earlier.containsAll(archive.checkpoints())) {
+            archive.write(checkpoint.name(), manifest.pack());
+            LOG.info("The archive has a new checkpoint, {}", archive.path(checkpoint.name()));
+        }
+    }
+
+    private StoredFile upload(Path path, Checkpoint checkpoint, Map<String, StoredFile> reusable) {
+        try (InputStream in = Files.newInputStream(path)) {
+            String name = path.getFileName().toString();
+            String identity = Checkpoints.identify(path).getChecksum();
+            StoredFile stored = reusable.get(name);
+            if (Disk.isTable(path) && stored != null && stored.identity().equals(identity)) {
+                return stored;
+            }
+            CheckpointCheck.blocks(path);
+            StoredFile file = new StoredFile(name, Files.size(path), identity, StoredFile.folderOf(checkpoint));
+            for (String chunk : file.chunks()) {
+                byte[] content = new byte[Math.min(in.available(), StoredFile.CHUNK_BYTES)];
+                ByteStreams.readFully(in, content);
+                archive.write(chunk, content);
+            }
+            return file;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** By name. A file that has vanished from the archive is left out, so the next checkpoint mends the loss. */
+    private Map<String, StoredFile> intactFilesOf(Checkpoint checkpoint) {
+        Set<String> chunks = Set.copyOf(archive.list(StoredFile.FOLDER));
+        try {
+            return archive.filesOf(checkpoint).stream()
+                    .filter(file -> chunks.containsAll(file.chunks()))
+                    .collect(Collectors.toMap(StoredFile::name, file -> file));
+        } catch (DamagedArchiveException e) {
+            LOG.warn("The next checkpoint is uploaded whole. {}", e.getMessage());
+            return Map.of();
+        }
+    }
+}

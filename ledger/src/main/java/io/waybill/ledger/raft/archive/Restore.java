@@ -1,0 +1,194 @@
+package io.waybill.ledger.raft.archive;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.raft.MarkStore;
+import io.waybill.ledger.raft.archive.Piece.Checkpoint;
+import io.waybill.ledger.raft.archive.Piece.Segment;
+import io.waybill.ledger.raft.flow.PackedRounds;
+import io.waybill.ledger.store.Backups;
+import io.waybill.ledger.store.Commands;
+import io.waybill.ledger.store.Entry;
+import io.waybill.ledger.store.Store;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds a store from the archive, on the caller's thread. It downloads a checkpoint and applies the log that follows,
+ * which gives every command the verdict that it had before. It changes nothing in the archive.
+ */
+public final class Restore {
+
+    private static final int READS_AT_ONCE = 32;
+    private static final int WRITE_ENTRIES = 4096;
+
+    private final Archive archive;
+    private final long untilMillis;
+    private final Consumer<String> progress;
+    private final RateLimiter reports = RateLimiter.create(0.5);
+    private Chain chain;
+
+    /** Learns what a restore leaves out, in terms that the ledger does not know. */
+    public interface Observer {
+
+        /** Is shown each archived command that came after the restore point. It may have been stale. */
+        void dropped(Command command);
+
+        /** Is shown the restored rows last, with the ledger's time after which commands may be missing. */
+        void restored(Rows rows, long timeMillis);
+    }
+
+    /** Plans the restore, and refuses a gap before anything is downloaded. */
+    public Restore(MarkStore storage, RestoreRequest request, Predicate<String> isReplaced) {
+        Instant until = request.until();
+        this.archive = choose(storage, request.cluster(), isReplaced);
+        this.untilMillis = until == null ? Long.MAX_VALUE : until.toEpochMilli();
+        this.progress = request.progress();
+        this.chain = Chain.to(untilMillis, archive);
+    }
+
+    /** The id of the cluster that is restored. */
+    public String cluster() {
+        return archive.cluster();
+    }
+
+    /**
+     * @param fence stops the old cluster. It runs once the archive has proved sound, so a refused restore harms nobody,
+     *     and before the store appears. What that cluster shipped meanwhile is restored too.
+     */
+    public void into(Path directory, Runnable fence, Observer observer) {
+        Backups.restore(directory, this::download, store -> {
+            replay(store);
+            fence.run();
+            chain = Chain.from(List.of(chain.checkpoint()), untilMillis, archive);
+            replay(store);
+            showDropped(store.appliedIndex(), observer);
+            observer.restored(store.rows(), store.appliedMillis());
+        });
+    }
+
+    /** A cluster that began empty after the disks were lost is newer than the one to restore, so age cannot decide. */
+    private static Archive choose(MarkStore storage, @Nullable String wanted, Predicate<String> isReplaced) {
+        Map<Archive, List<Checkpoint>> all =
+                Maps.filterValues(Maps.toMap(Archive.allIn(storage), Archive::checkpoints), it -> !it.isEmpty());
+        checkArgument(!all.isEmpty(), "The archive is empty. Check archive.location");
+        List<Archive> candidates = all.keySet().stream()
+                .filter(it -> wanted == null
+                        ? all.size() == 1 || !isReplaced.test(it.cluster())
+                        : wanted.equals(it.cluster()))
+                .toList();
+        checkArgument(
+                candidates.size() == 1,
+                "Choose one of the archive's clusters with `waybill backup restore --archive --cluster ID`: %s",
+                all.entrySet().stream()
+                        .map(it -> "%s has checkpoints from %s to %s"
+                                .formatted(
+                                        it.getKey().cluster(),
+                                        Instant.ofEpochMilli(
+                                                it.getValue().getFirst().timeMillis()),
+                                        Instant.ofEpochMilli(
+                                                it.getValue().getLast().timeMillis())))
+                        .toList());
+        return candidates.getFirst();
+    }
+
+    private void download(Path directory) {
+        List<Map.Entry<String, Path>> chunks = archive.filesOf(chain.checkpoint()).stream()
+                .flatMap(file -> file.chunks().stream().map(chunk -> Map.entry(chunk, directory.resolve(file.name()))))
+                .toList();
+        readEach("Downloading the checkpoint", chunks, chunk -> archive.read(chunk.getKey()), (chunk, content) -> {
+            try (OutputStream out =
+                    Files.newOutputStream(chunk.getValue(), StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+                out.write(content.array(), content.arrayOffset(), content.limit());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    private void replay(Store store) {
+        List<Segment> rest = chain.segments().stream()
+                .filter(segment -> segment.last().getIndex() > store.appliedIndex())
+                .toList();
+        readEach("Replaying the log", rest, this::roundsOf, (_, rounds) -> {
+            List<Entry> write = new ArrayList<>();
+            for (List<Entry> round : rounds) {
+                if (round.getFirst().timeMillis() > untilMillis) {
+                    break; // Only the chain's last segment has such entries.
+                }
+                write.addAll(round);
+                if (write.size() >= WRITE_ENTRIES) {
+                    store.apply(write);
+                    write = new ArrayList<>();
+                }
+            }
+            store.apply(write);
+        });
+    }
+
+    /** Damage here must not stop the restore, since it may be the very reason for going back. */
+    private void showDropped(long restoredIndex, Observer observer) {
+        Function<Segment, List<List<Entry>>> readable = segment -> {
+            try {
+                return roundsOf(segment);
+            } catch (DamagedArchiveException e) {
+                progress.accept(e.getMessage() + ". The report of what is lost leaves its commits out.");
+                return List.of();
+            }
+        };
+        readEach(
+                "Reading what came later",
+                chain.later(),
+                readable,
+                (_, rounds) -> rounds.stream()
+                        .flatMap(List::stream)
+                        .filter(entry ->
+                                entry.index() > restoredIndex && entry.command().hasRemaining())
+                        .forEach(entry -> observer.dropped(Commands.decode(entry.command()))));
+    }
+
+    private List<List<Entry>> roundsOf(Segment segment) {
+        List<List<Entry>> rounds = new ArrayList<>();
+        long index = segment.after().getIndex();
+        for (byte[] round : new Unpacker(archive.read(segment.name())).untilEnd(Unpacker::bytes)) {
+            index++;
+            if (round.length > 0) {
+                rounds.add(PackedRounds.commands(index, round));
+            }
+        }
+        checkState(index == segment.last().getIndex(), "%s ends with entry %s", archive.path(segment.name()), index);
+        return rounds;
+    }
+
+    /** Reads ahead on other threads, and uses the results in order on this one. */
+    private <T, R> void readEach(String step, List<T> items, Function<T, R> read, BiConsumer<T, R> use) {
+        AtomicInteger done = new AtomicInteger();
+        items.stream().gather(Gatherers.mapConcurrent(READS_AT_ONCE, read)).forEachOrdered(result -> {
+            use.accept(items.get(done.getAndIncrement()), result);
+            if (done.get() == items.size() || reports.tryAcquire()) {
+                progress.accept("%s: %d of %d pieces".formatted(step, done.get(), items.size()));
+            }
+        });
+    }
+}

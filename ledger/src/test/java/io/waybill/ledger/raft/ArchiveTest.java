@@ -1,0 +1,316 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.bytes;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.archive.ArchiveConfig;
+import io.waybill.ledger.raft.archive.Restore;
+import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What real clusters ship to the archive through faults, and what a restore makes of it. */
+class ArchiveTest {
+    private static final Duration RETENTION = Duration.ofHours(2);
+
+    private final TestCluster.MemoryMarks archive = new TestCluster.MemoryMarks();
+    private final TestTime time = new TestTime();
+    private final List<TestCluster> clusters = new ArrayList<>();
+    private ArchiveConfig settings = new ArchiveConfig(archive, RETENTION);
+
+    @TempDir
+    Path root;
+
+    /** The rows that a restore kept, and those that it said it left out. */
+    private static final class Seen implements Restore.Observer {
+        final List<String> rows = new ArrayList<>();
+        final List<String> dropped = new ArrayList<>();
+
+        @Override
+        public void dropped(Command command) {
+            command.edits().forEach(edit -> dropped.add(new String(((Edit.Put) edit).key(), UTF_8)));
+        }
+
+        @Override
+        public void restored(Rows restored, long timeMillis) {
+            rows.addAll(keysOf(restored));
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        clusters.forEach(TestCluster::close);
+    }
+
+    @Test
+    void aRestoredClusterReplaysArchivedKeysRefusesLostOnesAndHasFencedTheOld() {
+        TestCluster old = cluster(1).startAll();
+        Command kept = TestCluster.claim(1, time.instant());
+        old.node("n1").propose(kept).join();
+        old.node("n1").archived().join();
+        archive.down = true;
+        Command lost = TestCluster.claim(2, time.instant());
+        old.node("n1").propose(lost).join();
+        old.crash("n1");
+        archive.down = false;
+
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.IF_STOPPED);
+        old.startOrHalt("n1");
+        await().untilAsserted(() -> assertThat(old.halts.get("n1")).contains("has replaced this one"));
+        restored.startAll();
+        assertThat(restored.node("n1").propose(kept).join()).isInstanceOf(Verdict.Duplicate.class);
+        assertThat(restored.node("n1").propose(lost).join()).isInstanceOf(Verdict.Expired.class);
+    }
+
+    @Test
+    void theLogHasNoGapAfterAnOutageALeadersDeathAndCheckpointsOfTheNodes() throws InterruptedException {
+        TestCluster old = cluster(3);
+        old.tuning = config -> config.archive(settings).checkpointBytes(10_000);
+        String first = old.startAll().leader();
+        old.node(first).archived().join();
+        List<String> early = names("/checkpoints/");
+        try (Load load = new Load(old, old.others(first))) {
+            archive.down = true;
+            load.awaitMore();
+            old.crash(first);
+            IntStream.range(0, 5).forEach(_ -> load.awaitMore());
+            assertThat(old.node(old.leader()).archived()).isNotDone();
+            archive.down = false;
+        }
+        RaftLedger follower = old.node(old.others(old.leader()).getFirst());
+        follower.archived().join();
+        List<String> all = keysOf(follower.rows());
+        old.close();
+        names("/checkpoints/").stream().filter(name -> !early.contains(name)).forEach(archive.stored::remove);
+
+        assertThat(drill(null).rows).isEqualTo(all);
+    }
+
+    @Test
+    void aFollowerShipsForALeaderWhoseWriteHangsAndTheLateWriteDoesNoHarm() {
+        TestCluster old = cluster(3).startAll();
+        String leader = old.leader();
+        writeAndArchive(old, leader, "before");
+        CompletableFuture<String> held = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        archive.beforeWrite = name -> {
+            if (held.complete(name)) {
+                released.join();
+            }
+        };
+        old.write(leader, "held");
+        await().until(held::isDone);
+        old.write(leader, "meanwhile");
+        time.hurry(old.node(leader).archived());
+        released.complete(null);
+        await().until(() -> archive.stored.containsKey(held.join()));
+        writeAndArchive(old, leader, "after");
+
+        assertThat(drill(null).rows).containsExactlyInAnyOrder("before", "held", "meanwhile", "after");
+    }
+
+    @Test
+    void aRestoreToATimeLeavesOutAndReportsWhatCameLater() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "in the checkpoint");
+        old.write("n1", "in the log");
+        long between = old.node("n1").now();
+        await().until(() -> old.node("n1").now() > between);
+        writeAndArchive(old, "n1", "mistake");
+
+        Seen seen = drill(Instant.ofEpochMilli(between));
+        assertThat(seen.rows).containsExactly("in the checkpoint", "in the log");
+        assertThat(seen.dropped).containsExactly("mistake");
+        assertThatThrownBy(() -> drill(Instant.EPOCH)).hasMessageContaining("goes back only to");
+        assertThat(BackupHolds.horizon(old.node("n1")))
+                .isLessThanOrEqualTo(old.node("n1").now() - RETENTION.toMillis());
+    }
+
+    @Test
+    void everyDamagedOrMissingPieceIsRefusedByNameAndFencesNobody() {
+        TestCluster old = cluster(1).startAll();
+        old.node("n1").archived().join();
+        writeAndArchive(old, "n1", "first");
+        List<String> first = names("/log/");
+        writeAndArchive(old, "n1", "second");
+        List<String> second =
+                names("/log/").stream().filter(name -> !first.contains(name)).toList();
+        writeAndArchive(old, "n1", "third");
+        old.crash("n1");
+        TestCluster restored = successorOf(old);
+
+        for (String name :
+                List.of(names("/checkpoints/").getFirst(), names(".sst.").getFirst(), second.getFirst())) {
+            archive.stored.get(name)[0] ^= 1;
+            assertThatThrownBy(() -> restore(restored, null, null, Fencing.IF_STOPPED))
+                    .hasMessageContaining(name + " is damaged");
+            archive.stored.get(name)[0] ^= 1;
+        }
+        second.forEach(archive.stored::remove);
+        String refusal = assertThatThrownBy(() -> restore(restored, null, null, Fencing.IF_STOPPED))
+                .hasMessageContaining("has a gap")
+                .actual()
+                .getMessage();
+        assertThat(old.marks.list("replaced/")).isEmpty();
+        Instant advised = Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+        assertThat(drill(advised).rows).containsExactly("first");
+        String chunk = names(".sst.").getFirst();
+        archive.stored.remove(chunk);
+        assertThatThrownBy(() -> drill(advised)).hasMessageContaining("lacks " + chunk);
+    }
+
+    @Test
+    void aCheckpointUploadsOnlyTheFilesThatTheLastOneLacks() {
+        settings = new ArchiveConfig(archive, RETENTION, 8);
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "first");
+        writeAndArchive(old, "n1", "second");
+        await().until(() -> names("/checkpoints/").size() >= 2);
+
+        assertThat(names(".sst.")).map(name -> Path.of(name).getFileName()).doesNotHaveDuplicates();
+        assertThat(drill(null).rows).containsExactly("first", "second");
+    }
+
+    @Test
+    void whatHasLeftTheRetentionIsPrunedAndEveryTimeWithinItRestores() {
+        settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
+        TestCluster old = cluster(1).startAll();
+        old.node("n1").archived().join();
+        writeAndArchive(old, "n1", "first");
+        List<String> early = Stream.of("/log/", "/checkpoints/", "/CURRENT.")
+                .flatMap(part -> names(part).stream())
+                .toList();
+        passTimeUntil(old, () -> early.stream().noneMatch(archive.stored::containsKey));
+        writeAndArchive(old, "n1", "last");
+        old.crash("n1");
+
+        assertThat(drill(time.instant().minusSeconds(59)).rows)
+                .contains("first")
+                .doesNotContain("last");
+        assertThat(drill(null).rows).contains("first", "last");
+    }
+
+    @Test
+    void aRestoredClusterShipsOnlyAfterItsTakeoverAndInTimePrunesTheOneItReplaced() {
+        settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "old");
+        old.crash("n1");
+        Set<String> olds = Set.copyOf(archive.stored.keySet());
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.IF_STOPPED);
+        writeAndArchive(restored.startAll(), "n1", "new");
+        assertThat(archive.stored.keySet()).isEqualTo(olds);
+
+        restored.node("n1").takeOver(false);
+        restored.node("n1").archived().join();
+        assertThat(archive.stored.keySet()).containsAll(olds);
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).contains("old", "new");
+        passTimeUntil(restored, () -> olds.stream().noneMatch(archive.stored::containsKey));
+    }
+
+    @Test
+    void aClusterThatBeganEmptyIsNotTakenForTheOneThatWasLost() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "precious");
+        String id = names("clusters/").getFirst().substring("clusters/".length());
+        old.crash("n1");
+        writeAndArchive(cluster(1).startAll(), "n1", "accident");
+
+        assertThatThrownBy(() -> drill(null)).hasMessageContainingAll("--cluster", id);
+        assertThat(restore(cluster(1), id, null, Fencing.NONE).rows).containsExactly("precious");
+    }
+
+    @Test
+    void anIdleClusterWritesNothingAndAStalledArchiveHoldsBackNoCommit() {
+        TestCluster old = cluster(1).startAll();
+        RaftLedger node = old.node("n1");
+        writeAndArchive(old, "n1", "first");
+        Set<String> before = Set.copyOf(archive.stored.keySet());
+        long index = node.status().appliedIndex();
+        time.hurryUntil(() -> node.status().appliedIndex() > index + 20);
+        node.archived().join();
+        assertThat(archive.stored.keySet()).isEqualTo(before);
+
+        archive.down = true;
+        old.write("n1", "second");
+        CompletableFuture<Void> archived = node.archived();
+        time.hurryUntil(() -> node.archiveLag().orElseThrow().toSeconds() >= 3);
+        assertThat(archived).isNotDone();
+        archive.down = false;
+        archived.join();
+    }
+
+    private TestCluster cluster(int voters) {
+        TestCluster cluster = new TestCluster(root.resolve("cluster" + clusters.size()), voters, time);
+        cluster.tuning = config -> config.archive(settings);
+        clusters.add(cluster);
+        return cluster;
+    }
+
+    /** A cluster of one voter on the same warehouse. */
+    private TestCluster successorOf(TestCluster old) {
+        TestCluster next = cluster(1);
+        next.tuning = config -> new RaftConfig(config.self(), config.founders(), config.directory(), old.marks)
+                .clock(config.clock())
+                .patience(config.patience())
+                .archive(settings);
+        return next;
+    }
+
+    private Seen drill(Instant until) {
+        return restore(cluster(1), null, until, Fencing.NONE);
+    }
+
+    private static Seen restore(TestCluster into, String cluster, Instant until, Fencing fencing) {
+        Seen seen = new Seen();
+        RaftLedger.restore(new RestoreRequest(cluster, until, fencing, _ -> {}), into.config("n1"), seen);
+        return seen;
+    }
+
+    private void passTimeUntil(TestCluster cluster, Callable<Boolean> condition) {
+        await().until(() -> {
+            time.skip(Duration.ofSeconds(1));
+            cluster.touch("n1");
+            return condition.call();
+        });
+    }
+
+    private static void writeAndArchive(TestCluster cluster, String id, String key) {
+        cluster.write(id, key);
+        cluster.node(id).archived().join();
+    }
+
+    private List<String> names(String part) {
+        return archive.stored.keySet().stream()
+                .filter(name -> name.contains(part))
+                .toList();
+    }
+
+    private static List<String> keysOf(Rows rows) {
+        List<String> keys = new ArrayList<>();
+        rows.scan(bytes(" "), bytes("~"), (key, _) -> keys.add(new String(key, UTF_8)));
+        return keys;
+    }
+}

@@ -1,0 +1,55 @@
+package io.waybill.server;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.names.ChangedTables;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.raft.archive.Restore;
+import io.waybill.tables.state.MetadataJson;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.JsonUtil;
+
+/** What a restore from the archive may have lost. It is filled in as the restore runs. */
+public final class RestoreReport implements Restore.Observer {
+
+    private final ChangedTables changed = new ChangedTables();
+    private Instant lostFrom = Instant.EPOCH;
+    private Instant lostUntil = Instant.EPOCH;
+    private List<String> tables = List.of();
+
+    @Override
+    public void dropped(Command command) {
+        changed.add(command);
+    }
+
+    @Override
+    public void restored(Rows rows, long timeMillis) {
+        lostFrom = Instant.ofEpochMilli(timeMillis);
+        lostUntil = Instant.ofEpochMilli(Math.max(timeMillis, System.currentTimeMillis()));
+        tables = changed.in(rows, timeMillis).stream()
+                .map(TableIdentifier::toString)
+                .toList();
+    }
+
+    public ObjectNode toJson() {
+        ObjectNode json = JsonUtil.mapper()
+                .createObjectNode()
+                .put("may-be-lost-from-ms", lostFrom.toEpochMilli())
+                .put("may-be-lost-until-ms", lostUntil.toEpochMilli());
+        tables.forEach(json.putArray("tables")::add);
+        return json;
+    }
+
+    public String toText() {
+        String names = tables.stream()
+                .map(name -> "  " + MetadataJson.quote(name) + "\n")
+                .collect(Collectors.joining());
+        return """
+                Restored every commit up to %s. Any from then until the old cluster stopped, by %s, are lost.
+                Tables that changed after that point, or in the %d minutes before it: %d
+                %sHave their writers check them. A commit that never reached the archive may also have been to another table.""".formatted(lostFrom, lostUntil, ChangedTables.LATELY.toMinutes(), tables.size(), names);
+    }
+}
