@@ -267,7 +267,13 @@ public final class Catalog {
                             ticket.withIntent(request.parameters().get("intent"))));
                 },
                 (ticket, refusal) -> refuse(request, body, ticket, refusal));
-        return Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
+        Reply reply = Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
+        if (reply.status() < 300
+                && (Irrevocable.releasesFiles(request, body.json())
+                        || Irrevocable.isDatedAhead(request.caller(), snapshotMillis, ledger.now()))) {
+            Parallel.await(ledger.archived());
+        }
+        return reply;
     }
 
     /**

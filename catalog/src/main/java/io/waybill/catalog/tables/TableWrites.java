@@ -102,16 +102,21 @@ public final class TableWrites {
 
     /** The time of the first snapshot that a standard commit or transaction adds. */
     public static @Nullable Long snapshotMillis(@Nullable JsonNode body) {
-        if (body == null) {
-            return null;
-        }
-        return (body.has("table-changes") ? body.get("table-changes").valueStream() : Stream.of(body))
-                .flatMap(change -> change.path("updates").valueStream())
+        return updatesOf(body)
                 .map(update -> update.path("snapshot").path("timestamp-ms"))
                 .filter(JsonNode::isIntegralNumber)
                 .map(JsonNode::asLong)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** The updates in the body of a commit or a transaction, as they were sent. */
+    public static Stream<JsonNode> updatesOf(@Nullable JsonNode body) {
+        if (body == null) {
+            return Stream.empty();
+        }
+        return (body.has("table-changes") ? body.get("table-changes").valueStream() : Stream.of(body))
+                .flatMap(change -> change.path("updates").valueStream());
     }
 
     public Decision commitTable(Request request, JsonNode body, Ticket ticket) {

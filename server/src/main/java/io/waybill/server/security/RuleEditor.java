@@ -18,6 +18,7 @@ import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
 import io.waybill.server.security.RuleRows.Former;
+import io.waybill.tables.files.Parallel;
 import java.util.List;
 import java.util.function.Function;
 
@@ -160,6 +161,9 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
             if (applies(ticket, transaction)) {
                 if (effect != Effect.GIVES) {
                     Uninterruptibles.sleepUninterruptibly(RuleBook.MAX_AGE);
+                }
+                if (effect == Effect.TAKES_AWAY) {
+                    Parallel.await(ledger.archived());
                 }
                 return;
             }

@@ -14,6 +14,7 @@ import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,6 +47,21 @@ class RevocationsTest {
         assertThat(rules.accounts()).containsOnlyKeys("kept", "rotated", "lowered");
         assertThat(rules.accounts().get("kept").secret()).isEqualTo(Tokens.hash("secret"));
         assertThat(rules.accounts().get("rotated").secret()).isNotEqualTo(Tokens.hash("secret"));
+    }
+
+    @Test
+    void aRevocationHoldsButIsNotConfirmedWhileTheArchiveIsBehind() {
+        editor = new RuleEditor(
+                Reflection.newProxy(
+                        Ledger.class,
+                        (_, method, arguments) -> method.getName().equals("archived")
+                                ? CompletableFuture.failedFuture(new UnavailableException("The archive is behind"))
+                                : method.invoke(ledger, arguments)),
+                book);
+        addWriter("etl");
+
+        assertThatThrownBy(() -> grant("etl", Level.NONE)).isInstanceOf(UnavailableException.class);
+        assertThat(book.current().join().grants()).isEmpty();
     }
 
     @Test

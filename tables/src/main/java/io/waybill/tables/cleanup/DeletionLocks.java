@@ -134,6 +134,8 @@ public record DeletionLocks(Ledger ledger) {
             if (replace(before, held, List.of(running))) {
                 Batch batch = new Batch(start, Set.copyOf(hashes), warehouse);
                 try {
+                    // A restore to the archive's end must not bring back a table that names these files.
+                    Parallel.await(ledger.archived());
                     work.accept(batch::delete);
                 } finally {
                     release(before, held, batch.inDoubt(), batch.outcome(running));

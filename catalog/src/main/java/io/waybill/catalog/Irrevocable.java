@@ -1,0 +1,38 @@
+package io.waybill.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.tables.TableWrites;
+import io.waybill.protocol.Keys;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Says which replies wait until their change is in the archive, because no restore could take their effects back. */
+final class Irrevocable {
+
+    /** A key that leads by less is in the past by the time that a restored cluster starts, so that cluster refuses it. */
+    private static final Duration HARMLESS_LEAD = Duration.ofSeconds(2);
+
+    private Irrevocable() {}
+
+    /** Engines delete files once a drop or an expiry is confirmed, and another catalog takes an unregistered table. */
+    static boolean releasesFiles(Request request, @Nullable JsonNode body) {
+        return request.operation() == Operation.DROP_TABLE
+                || request.operation() == Operation.UNREGISTER_TABLE
+                || TableWrites.updatesOf(body)
+                        .anyMatch(update -> update.path("action").asText().equalsIgnoreCase("remove-snapshots"));
+    }
+
+    /**
+     * A lost key that is dated ahead would look new to a restored cluster, and land again.
+     *
+     * @param snapshotMillis dates the key of a request that names none
+     */
+    static boolean isDatedAhead(Caller caller, @Nullable Long snapshotMillis, long nowMillis) {
+        String text = caller.key();
+        UUID key = text == null ? null : Keys.parse(text);
+        long datedAt = key == null ? Objects.requireNonNullElse(snapshotMillis, 0L) : Keys.mintedAtMillis(key);
+        return datedAt > nowMillis + HARMLESS_LEAD.toMillis();
+    }
+}
