@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +30,10 @@ final class Exchange {
 
     /** Only changes to the catalog are large, and a secured cluster knows who sends those. */
     private static final int MAX_OTHER_BODY = 64 << 10;
+
+    private static final int LONGEST_AWAY_SECONDS = 8;
+    private static final Reply SHED = Reply.error(
+            Problem.OVERLOADED, "The node cannot answer before its clients give up; this sending changed nothing");
 
     private final Context loop = Vertx.currentContext();
     private final HttpServerRequest request;
@@ -54,6 +59,10 @@ final class Exchange {
             boolean plusIsSpace = client != null && client.startsWith("Apache Iceberg");
             Routes.Match match = routes.match(request.method().name(), String.valueOf(request.path()), plusIsSpace);
             Route route = match.route();
+            if (isForTheCatalog(route) && lag.storm.refusesNext()) {
+                reject(SHED.with("Retry-After", ThreadLocalRandom.current().nextInt(1, LONGEST_AWAY_SECONDS + 1)));
+                return;
+            }
             Call head = new Call(
                     match.variables(),
                     Urls.parameters(request.query()),
@@ -119,14 +128,23 @@ final class Exchange {
         return route.access() == Route.Access.WRITER || bytes <= MAX_OTHER_BODY;
     }
 
+    /** Not metrics or the list of nodes, which are needed most in an overload. */
+    private static boolean isForTheCatalog(Route route) {
+        return route.access() == Route.Access.WRITER || route.path().startsWith("/v1/namespaces");
+    }
+
     private void dispatch(Route route, Call head) {
         if (request.response().closed()) {
+            lag.storm.noteHangUp();
             forgetBody();
             return;
         }
         // The handler holds the body until it returns, even if the client hangs up.
         request.exceptionHandler(null);
-        request.response().closeHandler(_ -> head.abandoned().complete(null));
+        request.response().closeHandler(_ -> {
+            lag.storm.noteHangUp();
+            head.abandoned().complete(null);
+        });
         body.add(piece.getBytes());
         piece = Buffer.buffer(0);
         boolean isRead = request.method().equals(HttpMethod.GET);
