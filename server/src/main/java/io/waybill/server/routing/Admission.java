@@ -175,13 +175,13 @@ public final class Admission {
 
     private void start(Waiter waiter) {
         starting.incrementAndGet();
-        var _ = waiter.reply.completeAsync(
-                () -> {
-                    starting.decrementAndGet();
-                    startNext();
-                    return waiter.stages.during(() -> catalog.apply(waiter.request));
-                },
-                cores::start);
+        cores.start(() -> {
+            starting.decrementAndGet();
+            startNext();
+            // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
+            var _ = waiter.reply.completeAsync(
+                    () -> waiter.stages.during(() -> catalog.apply(waiter.request)), Runnable::run);
+        });
     }
 
     /** Runs every millisecond while any request waits. */

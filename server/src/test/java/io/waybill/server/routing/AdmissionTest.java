@@ -105,6 +105,15 @@ class AdmissionTest {
         assertThat(replies).allMatch(reply -> reply.resultNow().status() == 204);
     }
 
+    /** A node that gives up its tables cancels the replies that it owes, and their requests go to the next owner. */
+    @Test
+    void requestsThatWereCancelledInTheLineDoNotCloseTheNode() {
+        sendMany(3, APPEND, "moved").forEach(reply -> reply.cancel(false));
+        var _ = send(APPEND, "later");
+
+        assertThat(servedOnceFree()).containsExactly("later");
+    }
+
     @Test
     void aRefusedRequestKeepsItsAgeWhenItIsSentAgain() {
         CompletableFuture<Reply> refused = send(APPEND, "refused");
