@@ -1,5 +1,6 @@
 package io.waybill.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -246,6 +247,23 @@ class RoutingTest {
 
         assertThatThrownBy(() -> c.router.ask(relayed)).isInstanceOf(UnavailableException.class);
         assertThat(reply.join().statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeThatFindsItselfInAMinoritySendsItsCallersOffAndHoldsLaterOnes() throws InterruptedException {
+        a.freeze();
+        c.freeze();
+        await().until(() -> b.liveness.live().equals(Set.of("b")));
+        b.catalog = _ -> later.join();
+        var early = b.start("POST", TABLE, new byte[1]);
+        b.served.take();
+        b.hasLeader = false;
+
+        assertThat(early.join().statusCode()).isEqualTo(503);
+        assertThat(early.join().body()).asString(UTF_8).contains("cannot reach a majority\"");
+
+        var late = b.start("POST", TABLE, new byte[1]);
+        await().during(Duration.ofMillis(500)).until(() -> !late.isDone());
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
 import io.waybill.server.routing.FailureDetector.State;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,9 @@ public final class Liveness implements AutoCloseable {
     private static final long TICK_MILLIS = Canary.TICK.toMillis();
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
+
+    /** Load balancers and clients have turned away from a node that has been unready for so long. */
+    private static final Duration UNTIL_AVOIDED = Duration.ofMillis(800);
 
     private static final Duration STORAGE_DOUBTED = Duration.ofSeconds(3);
 
@@ -214,7 +218,7 @@ public final class Liveness implements AutoCloseable {
             LOG.info("Tables are now owned by {}", judged);
             live = Set.copyOf(judged);
         }
-        releaseWaiting();
+        releaseWaiting(2 * Collections.frequency(states.values(), State.GONE) >= states.size());
         handOverIfSlow();
     }
 
@@ -270,7 +274,7 @@ public final class Liveness implements AutoCloseable {
         return peer == null ? load : peer.load();
     }
 
-    private void releaseWaiting() {
+    private void releaseWaiting(boolean inMinority) {
         peers.forEach((id, peer) -> {
             if (!live.contains(id)) {
                 peer.abandon();
@@ -281,7 +285,12 @@ public final class Liveness implements AutoCloseable {
         }
         // The waits for a turn, a twin and the log are each bounded, but they add up.
         ticksOutOfTouch = state == State.SERVING ? 0 : ticksOutOfTouch + 1;
-        if (ticksOutOfTouch * TICK_MILLIS > LONGEST_ELECTION.toMillis()) {
+        // No election helps a minority, so its callers are sent off to try the others. That is done once: whoever comes
+        // after it has found no better node, and is best served by waiting.
+        if (inMinority && ticksOutOfTouch == UNTIL_AVOIDED.dividedBy(Canary.TICK)) {
+            received.failOlderThan(
+                    Duration.ZERO, new UnavailableException("Node " + self + " cannot reach a majority"));
+        } else if (ticksOutOfTouch * TICK_MILLIS > LONGEST_ELECTION.toMillis()) {
             received.failOlderThan(
                     LONGEST_HOLD, new UnavailableException("Node " + self + " cannot reach a majority, or storage"));
         }
