@@ -23,6 +23,38 @@ caller or on one table, are gone too: changes of one rank are served in order.
 | A client's timeout is applied to its later requests | A tenth of the stock writers' operations timed out in a burst |
 | **Also to those that are already waiting** | Under a tenth |
 
+## Real processes
+
+Three nodes, each pinned to one core, with `peak-steady.json` at 0.03: 120 commits a second. They ran without the optimizing compiler, which otherwise takes
+such a core for minutes. 1974db38 and 308e1dfb (with 3105d54e) ran in turn, three times each, four clusters at once on an otherwise idle 32-core machine. No run that ended broke a promise.
+
+| | Two rules | One line |
+| --- | --- | --- |
+| Loads on 3,000 connections for 15 s: append p99 by 5 s, from 0.5-0.9 s | 6 to 18 s, and once over 1% gave up | 2.0 to 6.0 s at first, then 1.2 to 2.1 |
+| Four times the rate for 15 s, 10 s after that flood: commits/s | 201-257 | 262-310 |
+| All nodes restart: commits that gave up | 241, 14, 18 | 44, 106, 21 |
+| The same: terms after the first that was seen | 4, 0, 0 | 0, 1, 0 |
+| Timeouts of 500 ms, and eight times the rate for 10 s: commits/s afterwards | 100-260 twice, and **none** once | **None, in all three** |
+
+So a flood still misses its target of twice the p99, and a restart is no better: cold code on one core needs 15 s to serve. Runs of ten times the rate for 30 s outlasted their time limit and gave nothing.
+
+**The last row was a regression, which the model does not show.** I had guessed that refusals at the owner make `Throttle` needless. But once reconnections keep the receiving
+node's loop behind, a refusal needs several of its rounds, and comes after its client has left. That cause is inferred from the loops' CPU and from `/metrics` going silent.
+`ReconnectStorm` now refuses in the round that reads the request.
+
+Single runs of the same clusters, on cores that had other work:
+
+| Run | Result |
+| --- | --- |
+| Timeouts of 500 ms, twelve times the rate, without `ReconnectStorm` | 266, 178, 99, 13, 250 commits/s by 5 s |
+| With it, on a later base | 253, 317, 308, 312, 302 |
+| Seven times 160 a second for 10 s | 296-445 until the backlog ended, with no election |
+| An early version, six times that rate on cores of its own | Fell to none after 35 s, with an election. One node's uploads took seconds each. It did not recur on a later base, and its cause is unknown |
+| Storage refuses all for 10 s, or takes 200 requests a second for 15 s | The usual p99 in the third window after it, or the second, with no election and no 429 |
+
+Returns were first spread at 1,500 a second for each core, and impatient clients then got three refusals for each answer. At 750 the model's core idled, so it is 1,000.
+The rule does not see work that queues on the storage loops or in the log. It is also more code than the two that it replaced.
+
 ## Not built
 
 - **Writers' loads as a class.** Dashboards also commit now and then, and a new writer has not yet. Counting each client's recent reads needs no such threshold.
