@@ -312,8 +312,13 @@ class HalfRunsTest extends OnOneTable {
         isDone(run(1), table.currentSnapshot().snapshotId());
     }
 
-    @Test
-    void aRunOfOneSnapshotIsDoneThoughItExpiredWhileItsPickWasOnTheWay() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunOfOneSnapshotIsDoneThoughItExpiredWhileItsPickWasOnTheWay(boolean hasParent) {
+        if (hasParent) {
+            table.newAppend().commit();
+        }
+
         isDone(pickAsItExpires(1), table.currentSnapshot().snapshotId());
     }
 
@@ -324,7 +329,6 @@ class HalfRunsTest extends OnOneTable {
 
     /** Picks only the last of a run's snapshots, and returns the rerun. */
     private Reply pickAsItExpires(int snapshots) {
-        table.newAppend().commit();
         long last = land(Prepared.of(
                         table, draft -> IntStream.range(0, snapshots).forEach(_ -> append(draft, 1, "audit"))))
                 .snapshot()

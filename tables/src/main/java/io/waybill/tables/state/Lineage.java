@@ -103,10 +103,15 @@ public final class Lineage {
         return rows.get(key(snapshotId)) != null;
     }
 
-    /** Whether a snapshot is known to be the first that its commit added. A table's very first may be a register's. */
+    /**
+     * Whether a snapshot is known to be the first that its commit added. A table's very first may be a register's, and then
+     * says nothing unless it has no parent.
+     */
     public boolean beganItsCommit(long snapshotId) {
         Landed landed = landed(snapshotId);
-        return landed != null && landed.serial > 1 && landed.ordinal == Entry.firstOrdinalOf(landed.receipt.version());
+        return landed != null
+                && (landed.serial > 1 || landed.runParentId == Receipt.NO_SNAPSHOT)
+                && landed.ordinal == Entry.firstOrdinalOf(landed.receipt.version());
     }
 
     /** A snapshot that the table still has. */
