@@ -38,4 +38,4 @@ A transaction now queues at all of its tables in one step, and runs when it is f
 - The catalog's own changes read no storage, and keep their lock throughout. An expiry still pages through a cold history's rows under it.
 - A wait for working memory keeps the lock, for up to 5 s.
 
-No run isolated what this gains in latency. It saves no CPU: [the profile](where-the-cpu-goes.md) gave the old lock 0.1%, and gives the new ones 0.3%.
+No run isolated what this gains in latency. It saves no CPU: [the profile](where-the-cpu-goes.md) was as flat with the old lock, which took 0.1% where the new ones take 0.3%.
