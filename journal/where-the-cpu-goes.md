@@ -2,7 +2,7 @@
 
 **Problem.** A commit and its load were to take half of 6335daf's CPU. At 0.4 of the peak, `b49b1ba` took more: 6.95 to 7.81 ms against
 6.64 to 7.10. We expected the guards and the deciding of commits to be the cause. **They are not, and work on them cannot reach the target.**
-All of `Catalog.handle` is a fifth of the nodes' CPU. We did not profile 6335daf again, so the difference between the two is still unexplained.
+All of `Catalog.handle` is a fifth of the nodes' CPU at 0.2 of the peak, and 30% at the peak. We did not profile 6335daf again, so the difference between the two is still unexplained.
 
 ## The profile
 
@@ -22,6 +22,12 @@ ran in the timed part, once for each build. The later build also has other chang
 The compiler's share depends on when the profile begins, so that row compares nothing. It does show that a run of a minute or two
 largely measures warming up. In the later profile, with the compiler, virtual threads take 35%, the log's threads and the links between nodes 30%,
 the HTTP server's loops 9% and storage's 7%. At this rate hardly any two messages share a wake-up, so those shares are smaller at the peak.
+
+At the whole peak on three 8-core machines, in one run of `a6618de` whose hosts withheld 12 to 43% of the CPU, a commit and its load took 2.85 ms.
+The compiler had under 1% and `Catalog.handle` 30%, of which building versions was 12 and preparing them 7. By the nearest frame of ours, the S3 client had 11%,
+the store 11%, the HTTP server 7%, manifests 6% and tables' state 5%. Event loops and the scheduler of virtual threads had 22% outside any frame of ours.
+Reads of RocksDB were 3.3%, mostly the two look-ups of a new snapshot's id. A filter on the heap for those is the largest single gain left in deciding.
+`Standby` was not in that profile at all.
 
 ## Each change
 
@@ -89,7 +95,7 @@ should be repeated.
 
 ## Left alone
 
-- **Looking for a new snapshot's id among the missing parents** is 1.0%, because it is the one read of an absent row that reaches RocksDB. Skipping it for
+- **Looking for a new snapshot's id among the missing parents** is 1.0%, and 1.5% at the peak, because that read of an absent row reaches RocksDB. Skipping it for
   ids that the catalog drew would weaken a check. Skipping it for tables that have never expired anything would help only benchmarks.
 - **Sharing parsed schemas between tables.** The benchmark's tables all have the same columns, and real ones do not.
 - **`Invariant.check`** boxes its values, and is nowhere near the top of either profile.
