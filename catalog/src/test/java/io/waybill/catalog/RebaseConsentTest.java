@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import io.waybill.catalog.EngineStatement.Plan;
+import io.waybill.protocol.Checks;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.ManifestListWriter;
@@ -104,6 +105,28 @@ class RebaseConsentTest {
     }
 
     @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.MATCH_ALL, names = ".*ONLY_INSERTS")
+    void overAppendsNeverLetsAMergePassOneThatBroughtItsChecks(EngineStatement merge) {
+        set(OVER_APPENDS, "true");
+        Prepared stock = prepare(merge);
+        TestCatalog.metadata(sendWithChecks(prepare(merge)));
+
+        assertThat(send(stock).status()).isEqualTo(409);
+    }
+
+    @Test
+    void overAppendsNeverLetsAMergePassAnAppendThatAssertedItsHead() {
+        set(OVER_APPENDS, "true");
+        Prepared merge = prepare(TRINO_MERGE_THAT_ONLY_INSERTS);
+        var append = TestCatalog.appendOf(catalog.newFile(0))
+                .set("requirements", merge.request().get("requirements"));
+        assertThat(catalog.send(Operation.APPEND, "t", append.toString()).status())
+                .isEqualTo(200);
+
+        assertThat(send(merge).status()).isEqualTo(409);
+    }
+
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void overAppendsNeverMovesEqualityDeletes(boolean summaryCountsThem) {
         set(OVER_APPENDS, "true");
@@ -143,6 +166,15 @@ class RebaseConsentTest {
         catalog.append("t");
 
         assertThat(send(late).status()).isEqualTo(409);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPositionDeleteFileIsNotRenumberedAfterAnUpgradeToFormat3(boolean bringsChecks) {
+        Prepared late = prepare(bringsChecks ? TRINO_UPDATE : FLINK_UPSERT);
+        set("format-version", "3");
+
+        assertThat((bringsChecks ? sendWithChecks(late) : send(late)).status()).isEqualTo(409);
     }
 
     @Test
@@ -234,6 +266,14 @@ class RebaseConsentTest {
     private void assertLands(Prepared commit) {
         TestCatalog.metadata(send(commit));
         table.refresh();
+    }
+
+    private Reply sendWithChecks(Prepared commit) {
+        var checks = TestCatalog.json("{\"kind\": \"row-delta\", \"validate\": [\"no-conflicting-data\"]}");
+        return catalog.send(
+                Operation.COMMIT_TABLE,
+                "t",
+                commit.request().set(Checks.FIELD, checks).toString());
     }
 
     private Reply send(Prepared commit) {

@@ -224,7 +224,8 @@ public final class StandardCommit implements Change {
 
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {
         Set<String> overtaken = overtakenBranches(draft);
-        if (kinds.stream().allMatch(WriteKind::isAppend) && reach(draft) == Reach.ANYTHING) {
+        // A commit that brings checks has read the table, however far they let it move.
+        if (validation == null && kinds.stream().allMatch(WriteKind::isAppend) && reach(draft) == Reach.ANYTHING) {
             draft.markBlind();
         }
         gained.note(draft);
@@ -441,7 +442,7 @@ public final class StandardCommit implements Change {
                 boolean moves = rebased.contains(info.id());
                 lostNumbers |= !follows && parentId != null;
                 if (lostNumbers) {
-                    snapshot.requireRenumberable(draft.lineage(), inRequest);
+                    snapshot.requireRenumberable(draft.lineage(), inRequest, formatVersion);
                 }
                 ManifestRebaser.Opener validated = moves && validation != null ? validation.openerOn(parentId) : null;
                 renumbered.put(

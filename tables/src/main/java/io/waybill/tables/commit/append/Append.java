@@ -189,7 +189,7 @@ public final class Append implements Change {
             RebaseRules.requireLineage(draft.lineage(), request.baseId(), headId, request.summary());
             draft.markRebased();
         }
-        if (mayRebase) {
+        if (mayRebase && request.requirements().refs().isEmpty()) {
             draft.markBlind();
         }
 

@@ -348,8 +348,8 @@ public final class SentSnapshot {
     }
 
     /** See {@link RebaseRules#requireRenumberable}. */
-    public void requireRenumberable(Lineage table, @Nullable SentSnapshot parentInRequest) {
-        RebaseRules.requireRenumberable(inspect(table, parentInRequest));
+    public void requireRenumberable(Lineage table, @Nullable SentSnapshot parentInRequest, int formatVersion) {
+        RebaseRules.requireRenumberable(inspect(table, parentInRequest), formatVersion);
     }
 
     /** Reads what a rebase onto this head would otherwise read under the table's lock, if it brings no checks. */

@@ -120,11 +120,8 @@ public final class RebaseRules {
             throw Refusal.lostRace(
                     "Cannot rebase: snapshot " + delta.snapshot().id() + " does not declare all its changes");
         }
-        requireRenumberable(delta);
+        requireRenumberable(delta, formatVersion);
         List<FileEntry> deletes = Delta.filter(delta.added(), file -> !file.isData());
-        if (formatVersion >= 3 && deletes.stream().anyMatch(file -> !file.isVector() && !file.deletesByEquality())) {
-            throw Refusal.lostRace("Cannot rebase: the table now takes deletion vectors, and no position delete file");
-        }
         if (!isValidated && !deletes.isEmpty() && !mayAdd(deletes, delta)) {
             throw Refusal.lostRace(
                     "Cannot rebase: the deletes of snapshot " + delta.snapshot().id() + " only fit its own parent");
@@ -149,7 +146,12 @@ public final class RebaseRules {
      * A file that spells out its row ids, or that is added undeclared, would keep numbers that a rival has taken. A snapshot
      * may leave manifests out undeclared, if its own hold only the files that it adds.
      */
-    public static void requireRenumberable(Delta delta) {
+    public static void requireRenumberable(Delta delta, int formatVersion) {
+        if (formatVersion >= 3
+                && delta.added().stream()
+                        .anyMatch(file -> !file.isData() && !file.isVector() && !file.deletesByEquality())) {
+            throw Refusal.lostRace("Cannot rebase: the table now takes deletion vectors, and no position delete file");
+        }
         long id = delta.snapshot().id();
         boolean declaresNewFiles = delta.exact()
                 || delta.created().stream()
