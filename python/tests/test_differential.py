@@ -1,8 +1,9 @@
 """Waybill and PyIceberg's own rules get the same seeded work, and must agree on verdicts and rows."""
 
+import itertools
 import os
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,7 +18,7 @@ from pyiceberg.io.pyarrow import PyArrowFileIO
 from pyiceberg.table import CommitTableResponse, Table, Transaction
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.snapshots import ancestors_of
-from pyiceberg.table.update import TableRequirement, TableUpdate, update_table_metadata
+from pyiceberg.table.update import AddSnapshotUpdate, TableRequirement, TableUpdate, update_table_metadata
 from pyiceberg.table.update.snapshot import ManageSnapshots
 from pyiceberg.types import StringType
 
@@ -33,6 +34,7 @@ class Reference(NoopCatalog):
     def __init__(self, metadata: TableMetadata) -> None:
         super().__init__("reference")
         self.metadata = metadata
+        self.strict = True
 
     def load_table(self, identifier: object = None) -> Table:
         return Table(("reference", "rows"), self.metadata, "unwritten", PyArrowFileIO(), self)
@@ -42,11 +44,22 @@ class Reference(NoopCatalog):
     ) -> CommitTableResponse:
         for requirement in requirements:
             requirement.validate(self.metadata)
+        if not self.strict:
+            updates = tuple(self.renumbered(updates))
         try:
             self.metadata = update_table_metadata(self.metadata, updates)
         except ValueError as stale_sequence_number:
             raise CommitFailedException from stale_sequence_number
         return CommitTableResponse.model_validate({"metadata": self.metadata, "metadata-location": "unwritten"})
+
+    def renumbered(self, updates: tuple[TableUpdate, ...]) -> Iterator[TableUpdate]:
+        """A commit to another branch only uses up a sequence number, so a retry would differ in nothing else."""
+        numbers = itertools.count(self.metadata.next_sequence_number())
+        for update in updates:
+            if isinstance(update, AddSnapshotUpdate) and self.metadata.format_version > 1:
+                yield AddSnapshotUpdate(snapshot=update.snapshot.model_copy(update={"sequence_number": next(numbers)}))
+            else:
+                yield update
 
 
 @dataclass
@@ -102,7 +115,8 @@ def lands(commit: Callable[[], object]) -> bool:
             commit()
         except CommitStateUnknownException:
             commit()
-    except CommitFailedException:
+    except CommitFailedException as refusal:
+        print("Refused:", refusal)
         return False
     return True
 
@@ -165,6 +179,8 @@ def test_waybill_agrees_with_pyiceberg(gateway: Gateway, name: str, tmp_path: Pa
             continue
         job = job if writer.prepared is None else writer.prepared[0]
         print(job, "by ours" if writer.is_ours else "by stock")
+        # Our client asks for strict commits, and a stock one gets the catalog's default.
+        reference.strict = writer.is_ours
         # Stock PyIceberg sends no key, so only a snapshot shows the catalog that it has seen a request before.
         if dice.random() < 0.3 and (writer.is_ours or job.kind not in ("schema", "spec", "rollback")):
             gateway.faults.append(lose_reply)
