@@ -6,6 +6,7 @@ import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
 import io.waybill.cli.NodeClient;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +49,10 @@ class PowerCutRunbookTest {
                     .allSatisfy(node -> assertThat(node.process().log())
                             .content()
                             .contains("trust-disk --help`. It waits to compare logs with [n3]")));
+            // The ledger says that before its node listens for HTTP.
+            returning.forEach(node -> await().ignoreExceptions()
+                    .untilAsserted(
+                            () -> new Socket(node.uri().getHost(), node.uri().getPort()).close()));
             assertThat(returning).noneMatch(LocalService::isReady);
 
             run(first, "cluster", "trust-disk").output();
