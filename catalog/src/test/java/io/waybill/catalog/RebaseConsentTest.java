@@ -20,8 +20,11 @@ import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.ManifestListWriter;
 import io.waybill.tables.state.SnapshotInfo;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.iceberg.DataFile;
@@ -143,6 +146,32 @@ class RebaseConsentTest {
 
         assertThat(catalog.send(Operation.COMMIT_TABLE, "t", request.toString()).status())
                 .isEqualTo(409);
+    }
+
+    /** PyIceberg gives each try a new snapshot id. The clock stands still, so a commit that waits out the turn never ends. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRetryThatMayPassOnlyAppendsUsesItsWritersTurn(boolean byIsolation) {
+        if (byIsolation) {
+            List.of("delete", "update", "merge").forEach(it -> set("write." + it + ".isolation-level", "snapshot"));
+        } else {
+            set(OVER_APPENDS, "true");
+        }
+        Prepared late = prepare(TRINO_UPDATE);
+        assertLands(prepare(FLINK_UPSERT));
+        Prepared retry = prepare(TRINO_UPDATE);
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        Catalog node = new Catalog(catalog.ledger, catalog.io, settings, new ManualClock(), catalog.owner::handle);
+        BiFunction<Operation, Object, Integer> asWriter = (operation, body) -> node.handle(catalog.request(
+                        operation, "t", body.toString(), catalog.caller("writer", catalog.newKey(), null)))
+                .status();
+
+        assertThat(asWriter.apply(Operation.COMMIT_TABLE, late.request())).isEqualTo(409);
+        assertThat(asWriter.apply(Operation.LOAD_TABLE, "")).isEqualTo(200);
+
+        assertThat(CompletableFuture.supplyAsync(() -> asWriter.apply(Operation.COMMIT_TABLE, retry.request())))
+                .succeedsWithin(Duration.ofSeconds(30))
+                .isEqualTo(200);
     }
 
     @Test

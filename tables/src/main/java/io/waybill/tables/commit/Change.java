@@ -18,7 +18,7 @@ public interface Change {
      */
     default void prepare(Draft likelyBase) {}
 
-    /** Whether it would be rebased if another commit got there first. */
+    /** Whether it may be rebased past any kind of commit. One that passes only appends still has use for a turn. */
     default boolean isMovable(Draft likelyBase) {
         return false;
     }

@@ -344,7 +344,7 @@ public final class StandardCommit implements Change {
 
     @Override
     public boolean isMovable(Draft draft) {
-        return reach(draft) != Reach.NOTHING;
+        return reach(draft) == Reach.ANYTHING;
     }
 
     private Reach reach(Draft draft) {
@@ -488,7 +488,7 @@ public final class StandardCommit implements Change {
                     && !SnapshotRef.builderFrom(current, update.snapshotId())
                             .build()
                             .equals(Updates.refOf(update))
-                    && (isMovable(draft) || (current.isBranch() && onlyMoves(current, update)));
+                    && (reach(draft) != Reach.NOTHING || (current.isBranch() && onlyMoves(current, update)));
         }
 
         /** PyIceberg sends no retention with a write or a rollback, and no client can ask for none that way. */
