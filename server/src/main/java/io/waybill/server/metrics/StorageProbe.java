@@ -21,6 +21,9 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
     /** It goes round so many names, since some stores refuse a name's 10,001st version. */
     private static final int NAMES = 32;
 
+    /** Every node's first probe. Nodes compare their times for reading it, and one part of storage can be slow alone. */
+    private static final String COMMON = "probes/common";
+
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("storage-probe").daemon().factory());
     private final MarkStore storage;
@@ -45,9 +48,9 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
         return Duration.ofNanos(System.nanoTime() - succeededAt);
     }
 
-    /** Reads a probe back, on the caller's thread. */
+    /** Reads the same probe as every other node does, on the caller's thread. */
     public void read() {
-        var _ = storage.read(name(0));
+        var _ = storage.read(COMMON);
     }
 
     @Override
@@ -66,7 +69,7 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
     }
 
     private String name(long probe) {
-        return "probes/" + self + "~" + probe % NAMES;
+        return probe == 0 ? COMMON : "probes/" + self + "~" + probe % NAMES;
     }
 
     private void probe() {

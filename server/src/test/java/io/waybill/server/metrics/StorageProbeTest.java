@@ -6,37 +6,59 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.raft.MarkStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class StorageProbeTest {
     @Test
     void aGatewaysPageIsNoSignOfStorage() throws InterruptedException {
         CountDownLatch probes = new CountDownLatch(3);
-        MarkStore gateway = new MarkStore() {
-            @Override
-            public byte[] read(String name) {
-                probes.countDown();
-                return "<html>Back in a moment</html>".getBytes(UTF_8);
-            }
-
-            @Override
-            public void write(String name, byte[] mark) {}
-
-            @Override
-            public void delete(String name) {}
-
-            @Override
-            public List<String> list(String folder) {
-                return List.of();
-            }
-        };
+        MarkStore gateway = new Answering(_ -> {
+            probes.countDown();
+            return "<html>Back in a moment</html>".getBytes(UTF_8);
+        });
         try (StorageProbe probe = new StorageProbe(gateway, "n1")) {
             probe.start();
             assertThat(probes.await(1, MINUTES)).isTrue();
             // Two pauses of a second lie between three probes.
             assertThat(probe.silence()).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void allNodesTimeTheSameFileSoThatASlowShardOfStorageSinglesNoneOut() {
+        List<String> read = new ArrayList<>();
+        MarkStore storage = new Answering(name -> {
+            read.add(name);
+            return new byte[1];
+        });
+        for (String node : List.of("n1", "n2")) {
+            try (StorageProbe probe = new StorageProbe(storage, node)) {
+                probe.read();
+            }
+        }
+        assertThat(read).hasSize(2).containsOnly(read.getFirst());
+    }
+
+    /** Storage that keeps nothing, and answers reads as it is told. */
+    private record Answering(Function<String, byte[]> answers) implements MarkStore {
+        @Override
+        public byte[] read(String name) {
+            return answers.apply(name);
+        }
+
+        @Override
+        public void write(String name, byte[] mark) {}
+
+        @Override
+        public void delete(String name) {}
+
+        @Override
+        public List<String> list(String folder) {
+            return List.of();
         }
     }
 }
