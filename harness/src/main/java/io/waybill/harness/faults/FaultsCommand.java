@@ -6,6 +6,7 @@ import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.NodeClient;
+import io.waybill.harness.faults.failover.DisasterCommand;
 import io.waybill.harness.faults.failover.FailoverCommand;
 import io.waybill.harness.faults.nemesis.Fault;
 import io.waybill.harness.faults.node.FaultyNode;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "faults",
-        subcommands = FailoverCommand.class,
+        subcommands = {FailoverCommand.class, DisasterCommand.class},
         showDefaultValues = true,
         description = "Break a cluster under load, and check every promise.")
 public final class FaultsCommand implements Callable<Integer> {

@@ -26,18 +26,31 @@ final class Appends {
         require(Message.post("/v1/namespaces", "{\"namespace\": [\"failover\"]}")
                 .keyed());
         for (int table = 0; table < tables; table++) {
-            require(Message.post(TABLES, """
-                    {"name": "t%d", "schema": {"type": "struct", "fields": [
-                      {"id": 1, "name": "row", "type": "long", "required": true}]}}""".formatted(table)).keyed());
+            require(creationOf(table));
         }
+    }
+
+    static String pathOf(int table) {
+        return TABLES + "/t" + table;
+    }
+
+    static Message creationOf(int table) {
+        return Message.post(TABLES, """
+                {"name": "t%d", "schema": {"type": "struct", "fields": [
+                  {"id": 1, "name": "row", "type": "long", "required": true}]}}""".formatted(table)).keyed();
+    }
+
+    /** An append of one new row, under a new key. */
+    Message to(int table) {
+        return Message.post(pathOf(table) + "/append", """
+                {"data-files": [{"spec-id": 0, "content": "data", "file-path": "%s/%s.parquet", "file-format": "parquet",
+                  "partition": [], "file-size-in-bytes": 1, "record-count": 1}]}""".formatted(warehouse, UUID.randomUUID()))
+                .keyed();
     }
 
     /** Sends one append to a node, and then to any, until it is acknowledged or a minute has passed. */
     void append(int table, URI first) {
-        Message message = Message.post(TABLES + "/t" + table + "/append", """
-                {"data-files": [{"spec-id": 0, "content": "data", "file-path": "%s/%s.parquet", "file-format": "parquet",
-                  "partition": [], "file-size-in-bytes": 1, "record-count": 1}]}""".formatted(warehouse, UUID.randomUUID()))
-                .keyed();
+        Message message = to(table);
         Answer answer = network.send(first, message);
         answer = answer.settled() ? answer : network.settle(message);
         if (answer.succeeded()) {
@@ -53,15 +66,17 @@ final class Appends {
             throw new Failure("Only %d of %d appends were acknowledged. The first failure: %s"
                     .formatted(acknowledged.size(), sent, failures.peek()));
         }
-        acknowledged.forEachEntry((table, count) -> {
-            long rows = require(Message.of("GET", TABLES + "/t" + table + "?snapshots=refs"))
-                    .json()
-                    .at("/metadata/snapshots/0/summary/total-records")
-                    .asLong();
-            if (rows != count) {
-                throw new Failure("Table t" + table + " has " + rows + " rows after " + count + " appends.");
-            }
-        });
+        acknowledged.forEachEntry(this::requireRows);
+    }
+
+    void requireRows(int table, int count) {
+        long rows = require(Message.of("GET", pathOf(table) + "?snapshots=refs"))
+                .json()
+                .at("/metadata/snapshots/0/summary/total-records")
+                .asLong();
+        if (rows != count) {
+            throw new Failure("Table t" + table + " has " + rows + " rows after " + count + " appends.");
+        }
     }
 
     private Answer require(Message message) {
