@@ -131,6 +131,25 @@ class ArchiveTest {
     }
 
     @Test
+    void anArchiveThatTheLogNoLongerReachesGoesOnFromANewCheckpoint() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "before");
+        long end = old.node("n1").status().appliedIndex();
+        old.crash("n1");
+        old.tuning = config -> config.checkpointBytes(1);
+        old.startAll().write("n1", "between");
+        Instant between = Instant.ofEpochMilli(old.node("n1").now());
+        passTimeUntil(old, () -> Connection.engineOf(old.node("n1")).firstIndex() > end + 10);
+        old.crash("n1");
+        old.tuning = config -> config.archive(settings);
+        old.startAll().node("n1").archived().join();
+        writeAndArchive(old, "n1", "after");
+
+        assertThat(drill(null).rows).contains("before", "between", "after");
+        assertThatThrownBy(() -> drill(between)).hasMessageContaining("has a gap");
+    }
+
+    @Test
     void aRestoreToATimeLeavesOutAndReportsWhatCameLater() {
         TestCluster old = cluster(1).startAll();
         writeAndArchive(old, "n1", "in the checkpoint");

@@ -13,8 +13,8 @@ import java.time.Duration;
  */
 public record ArchiveConfig(MarkStore storage, Duration retention, long checkpointBytes) {
 
-    /** This is about five minutes of the peak load. journal/archive.md has the time that its replay takes. */
-    private static final long CHECKPOINT_BYTES = 512L << 20;
+    /** This is about ten minutes of the peak load. journal/archive.md has the time that its replay takes. */
+    private static final long CHECKPOINT_BYTES = 1L << 30;
 
     public ArchiveConfig {
         checkArgument(retention.toMinutes() >= 1, "The archive's retention must be at least 1m, not %s", retention);

@@ -178,7 +178,13 @@ public final class Archiver implements AutoCloseable {
             return RETRY_PAUSE;
         }
         long before = watermark.known().stored();
-        Progress progress = current.ship(applied.getIndex());
+        Progress progress;
+        try {
+            progress = current.ship(applied.getIndex());
+        } catch (RuntimeException e) {
+            shipper = null; // Another node may move the archive's end before this one reaches it again.
+            throw e;
+        }
         announce(progress);
         return progress.stored() > before && progress.covered() < applied.getIndex() ? Duration.ZERO : PAUSE;
     }
