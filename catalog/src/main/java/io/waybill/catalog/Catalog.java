@@ -155,9 +155,10 @@ public final class Catalog {
             if (request.operation() == Operation.BORROW) {
                 return lender.lend(request);
             }
-            return table == null || table.equals(Ownership.TRANSACTIONS)
+            Reply reply = table == null || table.equals(Ownership.TRANSACTIONS)
                     ? serve(request)
                     : lender.serve(table, request, () -> serve(request));
+            return request.relayed() ? reply : Irrevocable.onceArchived(reply, ledger);
         } catch (Refusal refusal) {
             Reply reply = Replies.refusal(refusal);
             return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
@@ -271,7 +272,7 @@ public final class Catalog {
         if (reply.status() < 300
                 && (Irrevocable.releasesFiles(request, body.json())
                         || Irrevocable.isDatedAhead(request.caller(), snapshotMillis, ledger.now()))) {
-            Parallel.await(ledger.archived());
+            return Irrevocable.flag(reply);
         }
         return reply;
     }

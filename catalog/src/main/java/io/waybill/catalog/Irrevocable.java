@@ -1,8 +1,11 @@
 package io.waybill.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Maps;
 import io.waybill.catalog.tables.TableWrites;
+import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Keys;
+import io.waybill.tables.files.Parallel;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -14,7 +17,30 @@ final class Irrevocable {
     /** A key that leads by less is in the past by the time that a restored cluster starts, so that cluster refuses it. */
     private static final Duration HARMLESS_LEAD = Duration.ofSeconds(2);
 
+    /** A borrower sends this header to the table's owner, which removes it. */
+    private static final String FLAG = "Waybill-Irrevocable";
+
     private Irrevocable() {}
+
+    static Reply flag(Reply reply) {
+        return reply.with(FLAG, true);
+    }
+
+    /** Holds a flagged reply back. It runs last, since a loan of the table waits for the requests that are being served. */
+    static Reply onceArchived(Reply reply, Ledger ledger) {
+        if (!reply.headers().containsKey(FLAG)) {
+            return reply;
+        }
+        if (ledger.restorableMillis() > 0) {
+            Parallel.await(ledger.sync()); // A borrower may have made the change.
+            Parallel.await(ledger.archived());
+        }
+        return new Reply(
+                reply.status(),
+                Maps.filterKeys(reply.headers(), name -> !name.equals(FLAG)),
+                reply.content(),
+                reply.gzipped());
+    }
 
     /** Engines delete files once a drop or an expiry is confirmed, and another catalog takes an unregistered table. */
     static boolean releasesFiles(Request request, @Nullable JsonNode body) {

@@ -16,11 +16,12 @@ import org.junit.jupiter.api.Test;
 /** While the archive is behind, what cannot be taken back waits, and nothing else does. */
 class StalledArchiveTest {
     private final TestCatalog catalog = new TestCatalog();
-    private final Catalog stalled = catalog.newNode(Reflection.newProxy(
-            Ledger.class,
-            (_, method, arguments) -> method.getName().equals("archived")
-                    ? CompletableFuture.failedFuture(new UnavailableException("The archive is behind"))
-                    : method.invoke(catalog.ledger, arguments)));
+    private final Catalog stalled =
+            catalog.newNode(Reflection.newProxy(Ledger.class, (_, method, arguments) -> switch (method.getName()) {
+                case "archived" -> CompletableFuture.failedFuture(new UnavailableException("The archive is behind"));
+                case "restorableMillis" -> Duration.ofHours(1).toMillis();
+                default -> method.invoke(catalog.ledger, arguments);
+            }));
 
     @BeforeEach
     void createTable() {
