@@ -6,6 +6,7 @@ import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.meter.Service;
 import io.waybill.harness.bench.report.Outage;
+import io.waybill.harness.bench.setup.KeyStock;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Workload;
@@ -53,6 +54,10 @@ final class OwnCluster {
     }
 
     Run start(Scratch scratch, Preparation preparation, Map<String, String> properties) throws IOException {
+        if (!KeyStock.fitsWithArchive(preparation.workload(), nodes, scratch.path())
+                && config.putIfAbsent("archive.location", "off") == null) {
+            Console.say("The nodes keep no archive, since the disk has no room for its copy of the keys");
+        }
         cluster =
                 plan(scratch.path().resolve("cluster"), preparation.workload()).build();
         scratch.onClose(cluster::close);

@@ -17,7 +17,6 @@ import io.waybill.harness.bench.workload.Run;
 import io.waybill.harness.bench.workload.Run.Target;
 import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.BlobLatency;
-import io.waybill.harness.bench.workload.Workload.Fault;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -44,11 +43,8 @@ record Preparation(
     /** The first step, on a cluster that has not started yet. */
     void loadKeys(LocalCluster cluster) throws IOException {
         if (loadsKeys()) {
-            long wipes = workload.faults().stream()
-                    .filter(fault -> fault.action() == Fault.Action.WIPE)
-                    .count();
             AgedKeys keys = new AgedKeys(namespace(), workload.existingKeys(), nowMillis, (int) workload.tableCount());
-            new KeyStock(keys).load(cluster, wipes, Console::say);
+            new KeyStock(keys).load(cluster, workload, Console::say);
         }
     }
 

@@ -10,6 +10,8 @@ import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.setup.AgedKeys.OldCommit;
 import io.waybill.harness.bench.workload.Group;
+import io.waybill.harness.bench.workload.Workload;
+import io.waybill.harness.bench.workload.Workload.Fault;
 import io.waybill.ledger.store.KeyLoader;
 import io.waybill.ledger.store.KeyLoader.Decision;
 import io.waybill.protocol.Keys;
@@ -34,12 +36,23 @@ public record KeyStock(AgedKeys keys) {
     private static final long MAX_STAMP = 1L << 49;
     private static final long MAX_TABLE_ID = 1L << 35;
 
+    /** Whether a directory has room for the archive's copy of the keys, and for as much again of the run's own files. */
+    public static boolean fitsWithArchive(Workload workload, int nodes, Path dir) throws IOException {
+        return workload.existingKeys() == 0
+                || Files.getFileStore(dir).getUsableSpace()
+                        >= bytesNeeded(workload, nodes) + 2 * workload.existingKeys() * BYTES_PER_KEY;
+    }
+
     /** The nodes share one copy of the keys, but one that is wiped fetches its own. */
-    public void load(LocalCluster cluster, long wipes, Consumer<String> say) throws IOException {
-        long needed = keys.count()
-                        * BYTES_PER_KEY
-                        * (1 + Math.min(wipes, cluster.nodes().size()))
-                + SPARE_BYTES;
+    private static long bytesNeeded(Workload workload, int nodes) {
+        long wipes = workload.faults().stream()
+                .filter(fault -> fault.action() == Fault.Action.WIPE)
+                .count();
+        return workload.existingKeys() * BYTES_PER_KEY * (1 + Math.min(wipes, nodes)) + SPARE_BYTES;
+    }
+
+    public void load(LocalCluster cluster, Workload workload, Consumer<String> say) throws IOException {
+        long needed = bytesNeeded(workload, cluster.nodes().size());
         long free = Files.getFileStore(cluster.dir()).getUsableSpace();
         if (free < needed) {
             throw new Failure(
