@@ -1,5 +1,7 @@
 package io.waybill.harness.faults.failover;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.RateLimiter;
@@ -33,8 +35,11 @@ final class Disaster {
     private static final int TABLES = 120;
     private static final int RESENDS_AT_ONCE = 64;
 
-    /** @param longest how long before the loss the earliest of the lost appends was acknowledged */
-    record Loss(long acknowledged, long lost, Duration longest) {}
+    /**
+     * @param atRisk how many of the acknowledged appends were acknowledged in the last second
+     * @param longest how long before the loss the earliest of the lost appends was acknowledged
+     */
+    record Loss(long acknowledged, long atRisk, long lost, Duration longest) {}
 
     private record Sent(int table, Message message, boolean acknowledged, long answeredNanos) {}
 
@@ -118,6 +123,9 @@ final class Disaster {
                 .summaryStatistics();
         return new Loss(
                 sent.stream().filter(Sent::acknowledged).count(),
+                sent.stream()
+                        .filter(append -> append.acknowledged && lossNanos - append.answeredNanos < SECONDS.toNanos(1))
+                        .count(),
                 ages.getCount(),
                 Duration.ofNanos(Math.max(0, ages.getMax())));
     }

@@ -33,8 +33,15 @@ public final class DisasterCommand implements Callable<Integer> {
             System.out.println("The cluster is in " + cluster.dir() + ", which is deleted if all goes well.");
             Disaster.Loss loss = Disaster.inflict(cluster, rate, Duration.ofSeconds(seconds), System.out::println);
             System.out.printf(
-                    "Of %d acknowledged appends %d are lost, the earliest from %d ms before the loss.%n",
-                    loss.acknowledged(), loss.lost(), loss.longest().toMillis());
+                    "%d appends were acknowledged, %d in the last second. %d are lost, the earliest from %d ms before the loss.%n",
+                    loss.acknowledged(),
+                    loss.atRisk(),
+                    loss.lost(),
+                    loss.longest().toMillis());
+            if (loss.atRisk() == 0) {
+                throw new Failure(
+                        "The run shows nothing, since the cluster had stopped answering in time. Lower --rate.");
+            }
             if (loss.longest().compareTo(MOST_LOST) > 0) {
                 throw new Failure("More than a second of commits is lost.");
             }
