@@ -160,6 +160,8 @@ class FaultyGatewayTest {
     @ValueSource(
             strings = {
                 "206 X\r\nContent-Range: bytes 4-7/4\r\nContent-Length: 4\r\n\r\nhalf",
+                "206 X\r\nContent-Range: bytes 0-3/*\r\nContent-Length: 4\r\n\r\nhalf",
+                "206 X\r\nContent-Range: bytes 0-3/2\r\nContent-Length: 4\r\n\r\nhalf",
                 "200 X\r\nConnection: close\r\n\r\nhalf"
             })
     void bytesThatMayNotBeTheFileAreNoAnswer(String reply) {

@@ -2,6 +2,7 @@ package io.waybill.storage.s3;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpMethod;
 import io.waybill.storage.WholeFileIO;
 import io.waybill.storage.s3.Connections.Response;
@@ -54,7 +55,11 @@ public final class LeanS3FileIO extends WholeFileIO {
             if (!range.startsWith("bytes " + from + "-")) {
                 throw new IOException("Storage sent another range than the one from byte " + from + ": " + range);
             }
-            return new Part(response.body(), Long.parseLong(range.substring(range.indexOf('/') + 1)));
+            Long fileLength = Longs.tryParse(range.substring(range.indexOf('/') + 1));
+            if (fileLength == null || fileLength < from + response.body().length) {
+                throw new IOException("Storage sent a range that does not give the file's length: " + range);
+            }
+            return new Part(response.body(), fileLength);
         } else if (response.length() < 0) {
             throw new IOException("Storage gave no length, so the file may be cut short");
         } else if (from == 0 && response.length() <= response.body().length) {
