@@ -52,6 +52,9 @@ Single runs of the same clusters, on cores that had other work:
 | An early version, six times that rate on cores of its own | Fell to none after 35 s, with an election. One node's uploads took seconds each. It did not recur on a later base, and its cause is unknown |
 | Storage refuses all for 10 s, or takes 200 requests a second for 15 s | The usual p99 in the third window after it, or the second, with no election and no 429 |
 
+So `ReconnectStorm` rests on one run. Of 24 that were to compare with and without it on an idle machine, 23 outlasted a time limit that I had set too short. In the other, with it,
+a flood gave p99s of 1.9 to 2.5 s, from 2.1 just before it, and 8.3 s as its 3,000 connections closed. Their hang-ups may have had writers sent away; that was not examined.
+
 Returns were first spread at 1,500 a second for each core, and impatient clients then got three refusals for each answer. At 750 the model's core idled, so it is 1,000.
 The rule does not see work that queues on the storage loops or in the log. It is also more code than the two that it replaced.
 
