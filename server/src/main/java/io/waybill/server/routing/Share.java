@@ -95,7 +95,8 @@ final class Share {
                 }
             });
         }
-        servedTicks += serves ? 1 : 0;
+        // A node may catch up before its first ping is answered, and cannot yet tell whether it has started late.
+        servedTicks += serves && (servedTicks > 0 || !others.isEmpty()) ? 1 : 0;
         return load(cpu);
     }
 

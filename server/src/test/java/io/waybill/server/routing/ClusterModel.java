@@ -56,7 +56,10 @@ final class ClusterModel {
         void restart() {
             dead = false;
             share = new Share(new Canary(this::start));
-            load = share.tick(now * 1_000_000, false, new Meter.Reading(0, CORES), ping());
+            // It serves before it has heard from any other node.
+            heard = List.of();
+            tick();
+            tick();
         }
 
         private boolean answers() {
