@@ -412,6 +412,9 @@ public final class SentSnapshot {
                 && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
             RebaseRules.requireNoEarlierNumbers(read);
         }
+        if (parentInRequest != null) {
+            RebaseRules.requireOwnFilesInOrder(read, parentInRequest::deltasSoFar, table);
+        }
         ManifestRebaser.Result content =
                 ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, validated, uploads);
         return snapshots.build(
@@ -424,6 +427,15 @@ public final class SentSnapshot {
                         : content,
                 files(read, content.contents()),
                 uploads);
+    }
+
+    /** What it and its ancestors in the request change, as far as they have been read. */
+    private List<Delta> deltasSoFar() {
+        List<Delta> deltas = new ArrayList<>();
+        for (SentSnapshot step = this; step != null && step.delta != null; step = step.previous) {
+            deltas.add(step.delta.get());
+        }
+        return deltas;
     }
 
     /** Before it is added, which may copy or quote them. Only its parent may hand on a manifest from outside. */

@@ -1,5 +1,6 @@
 package io.waybill.tables.commit.rebase;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.tables.Refusal;
@@ -173,6 +174,43 @@ public final class RebaseRules {
                         file.effectiveSequenceNumber() < delta.snapshot().sequenceNumber())) {
             throw Refusal.lostRace("Another commit has taken a sequence number that the files of snapshot "
                     + delta.snapshot().id() + " state");
+        }
+    }
+
+    /**
+     * For a snapshot that rewrites files which earlier steps of its request added. It states the number that they had at
+     * its first try. If they have moved up since, their deletes would miss their rows, or reach rows that came after them.
+     */
+    public static void requireOwnFilesInOrder(Delta delta, Supplier<List<Delta>> earlierSteps, Lineage table) {
+        if (delta.removed().isEmpty()) {
+            return;
+        }
+        Map<Boolean, Long> leastByIsData = delta.added().stream()
+                .collect(Collectors.toMap(
+                        FileEntry::isData,
+                        file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE),
+                        Math::min));
+        if (leastByIsData.values().stream().allMatch(stated -> stated == Long.MAX_VALUE)) {
+            return;
+        }
+        Set<String> replaced = Delta.identities(delta.removed());
+        boolean addsRows = false;
+        boolean addsDeletes = false;
+        boolean fallsBehind = false;
+        for (Delta step : earlierSteps.get()) {
+            long number =
+                    requireNonNull(table.landed(step.snapshot().id())).receipt().sequenceNumber();
+            for (FileEntry file : step.added()) {
+                addsRows |= file.isData();
+                addsDeletes |= !file.isData();
+                fallsBehind |= replaced.contains(file.identity())
+                        && leastByIsData.getOrDefault(file.isData(), number) < number;
+            }
+        }
+        if (addsRows && addsDeletes && fallsBehind) {
+            throw Refusal.conflict(
+                    "Snapshot %d rewrites files of its own transaction under a sequence number that they no longer have. Commit it by itself"
+                            .formatted(delta.snapshot().id()));
         }
     }
 
