@@ -44,7 +44,7 @@ were with and without TLS. No request got an error.
   it stops being live, its own requests move on too.
 - **A cut-off node held 44 of 59 commits for over 15 s.** The waits for a turn, a twin and the log are each bounded, but
   they add up. One deadline for every request would have failed honest waits on a healthy cluster, so the 10 s bound
-  applies only once the node has had no leader for 2 s.
+  applies only once the node has had no leader for 2 s. A minority now lets go [sooner](slow-nodes.md).
 
 Found by reading: the second owner's 429 says that nothing was changed, yet the first may have decided the request. A
 request that was driven twice gets 503 instead.

@@ -65,6 +65,7 @@ If operations queue at the slowest owner, it should own less. Each node now lowe
 its machine is crowded and busier than the others'. We chose CPU as the signal over queue length, because a hot table or
 slow blobs make a queue that moving tables would not shorten. Readings are smoothed and there is a band in which nothing
 moves, since a random walk under a cap only goes down. The same weight lets a restarted node return gradually.
+[Another rule](slow-nodes.md) has since replaced this one.
 
 Three machines, one of which lost three cores to busy loops, in the order run:
 

@@ -66,6 +66,14 @@ the standby gains alone.
 - **A restarted node could take a full share at once,** if it caught up before its first ping was answered. The model had not allowed that order, and a rolling upgrade showed it.
 - **Nothing limits new connections.** The storm that was seen at 6335daf followed from timeouts. It was not measured again.
 
+**A rolling upgrade from 6335daf,** at 0.05 of the peak on the same cores. The first try had a longest gap of 0.4 s, but an append p99 of up to 13 s, and 16 operations gave up. Restarted nodes took a full share,
+and one then stayed at a delay of 4 s, which fits a leak that `Admission` had when waiting requests were cancelled. With both fixed, and 30 s between nodes instead of 25, the longest gap was 0.2 s and nobody gave up.
+The append p99 was 679 ms before, and 826 at the worst.
+
+**On three 8-core machines at the whole peak,** with the leader killed for 30 s, the target is **not shown**. The one run was void, since the hosts withheld 12 to 43% of the CPU. Two nodes carried the peak after one election,
+and drained their backlog in 13 s. The commit p99 was 1.3 s before, 4.6 in the first 3 s, and then 3.8, 2.3 and 1.7, and 16 operations gave up in the whole run. One table waited 9.9 s, 15 over 7 s and 120 over 5 s.
+No survivor lost its place as an owner, and no collection took over 115 ms. So we take those waits for the tail of the backlog, where clients time out after 5 s and queue again, but did not trace one.
+
 **A wasted comparison.** We ran three clusters side by side on one 32-core machine, at 0.08 with only 30 s of warm-up, before the JVM's options changed. Three of six runs hit their time limit.
 The old rule's clusters had a p99 of over 30 s before any fault, so they say nothing. The new rule's three had 1.2 to 1.6 s before, and 1.5 to 8.9 s while a node was frozen, starved or had a slow disk,
 with one operation given up: two cold nodes could not carry the load. A follower with a slow disk could have taken some of it.
