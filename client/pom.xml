@@ -15,6 +15,12 @@
   </properties>
 
   <dependencies>
+    <!-- For vended credentials. Whoever uses them has the SDK, as Iceberg's S3FileIO needs it. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>auth</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>io.waybill</groupId>
       <artifactId>waybill-protocol</artifactId>

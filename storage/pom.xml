@@ -32,7 +32,7 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>auth</artifactId>
     </dependency>
-    <!-- For io-impl=org.apache.iceberg.aws.s3.S3FileIO; sts also serves web identity credentials. -->
+    <!-- For io-impl=org.apache.iceberg.aws.s3.S3FileIO; sts also serves web identity and vended credentials. -->
     <dependency>
       <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-aws</artifactId>
@@ -52,7 +52,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>sts</artifactId>
-      <scope>runtime</scope>
       <exclusions>
         <exclusion>
           <groupId>software.amazon.awssdk</groupId>
@@ -74,7 +73,6 @@
     <dependency>
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache-client</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>io.waybill</groupId>

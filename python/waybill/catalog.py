@@ -3,18 +3,21 @@
 from __future__ import annotations
 
 import copy
+import math
 import os
 import re
 import threading
+import time
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import replace
 from typing import TYPE_CHECKING, Any
+from urllib.parse import urlsplit
 
 from pyiceberg.catalog.rest import _RETRY_ARGS, Endpoints, RestCatalog, TableResponse
 from pyiceberg.catalog.rest.response import _handle_non_200_response
 from pyiceberg.exceptions import CommitFailedException, NoSuchTableError
-from pyiceberg.io import FileIO
+from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.manifest import DataFile
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
@@ -81,7 +84,9 @@ class WaybillTable(Table):
 
     @property
     def io(self) -> FileIO:
-        """A forked worker gets a copy, which opens its own connections to storage."""
+        """A forked worker gets a copy, which opens its own connections to storage. Vended keys are renewed here."""
+        if time.time() >= self._renew_at:
+            self._renew_keys()
         pid = os.getpid()
         if pid not in self._io_by_pid:
             # The inherited one stays, since closing it here could disturb the process that still uses its sockets.
@@ -91,6 +96,21 @@ class WaybillTable(Table):
     @io.setter
     def io(self, io: FileIO) -> None:
         self._io_by_pid = {os.getpid(): io}
+        # A scan or write keeps the keys that it began with, so they are renewed while half of their time is left.
+        self._renew_at = (time.time() + _expiry(io)) / 2
+
+    def _renew_keys(self) -> None:
+        held = next(iter(self._io_by_pid.values()))
+        # A staged table's endpoint names its directory.
+        query = urlsplit(held.properties.get("client.refresh-credentials-endpoint", "")).query
+        try:
+            config = self._call("GET", "credentials", {404: NoSuchTableError}, params=query)["config"]
+        except Exception:
+            if time.time() >= _expiry(held):
+                raise
+            self._renew_at = (time.time() + _expiry(held)) / 2
+        else:
+            self.io = load_file_io({**held.properties, **config}, self._version.metadata.location)
 
     # A loop of appends may well call these between them, and none needs the history.
 
@@ -262,6 +282,13 @@ class WaybillCatalog(RestCatalog):
 
 def _order(metadata: TableMetadata) -> tuple[int, int]:
     return metadata.next_sequence_number(), metadata.last_updated_ms
+
+
+def _expiry(io: FileIO) -> float:
+    """When the keys that the catalog vended end, in seconds. An application's own are not ours to renew."""
+    if "client.refresh-credentials-endpoint" not in io.properties:
+        return math.inf
+    return float(io.properties.get("s3.session-token-expires-at-ms", math.inf)) / 1000
 
 
 def _node(text: str) -> str:

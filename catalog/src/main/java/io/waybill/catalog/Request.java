@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.Namespace;
@@ -53,6 +54,13 @@ public record Request(
 
     public Request by(Caller other) {
         return new Request(operation, namespace, name, parameters, body, other, relayed, redriven, abandoned);
+    }
+
+    /** With these parameters added or replaced. */
+    public Request with(Map<String, String> more) {
+        Map<String, String> all = new HashMap<>(parameters);
+        all.putAll(more);
+        return new Request(operation, namespace, name, all, body, caller, relayed, redriven, abandoned);
     }
 
     public Request relay() {

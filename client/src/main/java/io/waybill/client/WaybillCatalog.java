@@ -2,6 +2,7 @@ package io.waybill.client;
 
 import io.waybill.client.transport.Call;
 import io.waybill.client.transport.RetryPolicy;
+import io.waybill.client.transport.Sender;
 import io.waybill.client.transport.Transport;
 import java.io.IOException;
 import java.util.List;
@@ -236,6 +237,10 @@ public final class WaybillCatalog extends RESTCatalog {
     @Override
     public Table registerTable(TableIdentifier name, String metadataFile, boolean overwrite) {
         return adopt(name, super.registerTable(name, metadataFile, overwrite));
+    }
+
+    Sender sender() {
+        return wiring.sender();
     }
 
     private WaybillTable load(TableIdentifier name) {

@@ -93,7 +93,18 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         owned.addCloseable(login);
         var paths = ResourcePaths.forCatalogProperties(properties);
         Sender sender = anonymous.with(session);
-        ready = new Ready(sender, new BuiltRequests(sender), paths, io != null ? io : oneForAllTables(properties));
+        ready = new Ready(
+                sender, new BuiltRequests(sender), paths, io != null ? io : storage(sender, paths, properties));
+    }
+
+    private Function<TableIdentifier, FileIO> storage(
+            Sender sender, ResourcePaths paths, Map<String, String> properties) {
+        if (!DelegatedStorage.isWanted(properties)) {
+            return oneForAllTables(properties);
+        }
+        DelegatedStorage delegated = new DelegatedStorage(sender, paths, properties, hadoopConf);
+        owned.addCloseable(delegated);
+        return delegated;
     }
 
     /** It opens no connection until it is used. */

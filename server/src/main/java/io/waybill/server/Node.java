@@ -24,6 +24,8 @@ import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.console.Console;
+import io.waybill.server.credentials.Delegation;
+import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
@@ -40,6 +42,7 @@ import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
+import io.waybill.server.security.TokenAccess;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
 import io.waybill.storage.WholeFileIO;
@@ -76,6 +79,7 @@ public final class Node implements AutoCloseable {
     private final ClusterFormat format;
     private final WarehouseSeals seals;
     private final AccessControl access;
+    private final @Nullable Delegation delegation;
     private final Vertx vertx;
     private final Liveness liveness;
     private final Admission admission;
@@ -89,6 +93,8 @@ public final class Node implements AutoCloseable {
     private Node(NodeConfig config, Seams seams) {
         this.config = config;
         security = new SecurityConfig(config);
+        CredentialsConfig credentials = new CredentialsConfig(config, security.authenticates());
+        Mechanism mechanism = credentials.mechanism(seams.clock());
         stopDelay = config.duration(Option.STOP_DELAY);
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
@@ -104,6 +110,9 @@ public final class Node implements AutoCloseable {
         seals = new WarehouseSeals(raft, storage, config.catalog().warehouses());
         seals.enforce();
         access = accessControl(ledger);
+        delegation = mechanism != null && access instanceof TokenAccess secured
+                ? new Delegation(ledger, credentials.bounds(), secured.grants(), mechanism, seams.clock())
+                : null;
         vertx = Vertx.builder()
                 .withTransport(new Acceptor(limits))
                 .with(new VertxOptions()
@@ -209,7 +218,7 @@ public final class Node implements AutoCloseable {
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         Service entry = audit == null ? access.atEntry(routed) : audit.watch(access::atEntry, routed);
-        all.addAll(new IcebergApi(entry, spareKeys, config.client(), config.warehouseNames()).routes());
+        all.addAll(new IcebergApi(entry, spareKeys, config.client(), config.warehouseNames(), delegation).routes());
         all.add(new Overview(
                         config.id(),
                         security.authenticates(),
@@ -295,6 +304,9 @@ public final class Node implements AutoCloseable {
         raft.close();
         archive.close();
         storage.close();
+        if (delegation != null) {
+            delegation.close();
+        }
         if (audit != null) {
             audit.close();
         }

@@ -110,7 +110,7 @@ public final class NodeConfig {
     }
 
     private static boolean isOpenEnded(String key) {
-        return key.startsWith(STORAGE) || key.startsWith(CLIENT);
+        return key.startsWith(STORAGE) || key.startsWith(CLIENT) || key.startsWith(CredentialsConfig.OF_NAMESPACE);
     }
 
     public String id() {
@@ -181,12 +181,16 @@ public final class NodeConfig {
 
     /** The FileIO properties of the node itself. */
     public Map<String, String> storage() {
-        return PropertyUtil.propertiesWithPrefix(values, STORAGE);
+        return withPrefix(STORAGE);
     }
 
     /** The properties that {@code /v1/config} hands to clients. */
     Map<String, String> client() {
-        return PropertyUtil.propertiesWithPrefix(values, CLIENT);
+        return withPrefix(CLIENT);
+    }
+
+    Map<String, String> withPrefix(String prefix) {
+        return PropertyUtil.propertiesWithPrefix(values, prefix);
     }
 
     String text(Option option) {

@@ -51,6 +51,15 @@ enum Option {
     OIDC_AUDIENCE("auth.oidc.audience", ""),
     OIDC_KEYS("auth.oidc.jwks-uri", ""),
     OIDC_CLAIM("auth.oidc.principal-claim", "sub"),
+    /**
+     * Frees engines of bucket keys. It is off because it needs a role or a store that the operator has prepared. Turn it
+     * on wherever grants should protect files too. See journal/vended-credentials.md.
+     */
+    CREDENTIALS_MODE("credentials.mode", "off"),
+    CREDENTIALS_ROLE("credentials.role", ""),
+    CREDENTIALS_KMS_KEY("credentials.kms-key", ""),
+    CREDENTIALS_LIFETIME("credentials.lifetime", "1h"),
+    STS_ENDPOINT("credentials.sts-endpoint", ""),
     AUDIT_DIR("audit.dir", ""),
     AUDIT_SIZE("audit.size", "10GB"),
     HTTP_BIND("http.bind", ""),

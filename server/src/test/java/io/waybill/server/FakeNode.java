@@ -104,7 +104,8 @@ final class FakeNode implements Messenger, AutoCloseable {
                         () -> CompletableFuture.completedFuture(
                                 Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
                         Map.of("s3.endpoint", "http://127.0.0.1:1"),
-                        List.of("s3://warehouse", "prod"))
+                        List.of("s3://warehouse", "prod"),
+                        null)
                 .routes();
         int port = new Listener(routes, new OpenGate(List.of()), limits)
                 .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));

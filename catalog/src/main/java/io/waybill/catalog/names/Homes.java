@@ -77,11 +77,15 @@ public final class Homes {
 
     /** What an allotment rests on. */
     public static List<Condition> isFree(TableIdentifier name, String location, Rows rows) {
-        Condition stagedForIt = new Condition.StartsWith(stagedKey(location), stagedRow(name));
+        Condition stagedForIt = isStagedFor(name, location);
         return List.of(
                 Footprint.isUnused(canonical(location)),
                 new Condition.Absent(keptKey(location)),
                 stagedForIt.holds(rows) ? stagedForIt : new Condition.Absent(stagedKey(location)));
+    }
+
+    static Condition isStagedFor(TableIdentifier name, String location) {
+        return new Condition.StartsWith(stagedKey(location), stagedRow(name));
     }
 
     /** A staged table's files are written before it exists and stay if it never does, so its directory is kept for its name. */

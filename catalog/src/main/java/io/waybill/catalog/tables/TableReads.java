@@ -32,6 +32,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
@@ -53,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Shows tables: as they are now, as a commit left them, or as what has changed. */
 public final class TableReads {
+    /** A load's parameter, which asks for a header of the same name with {@link #definitionOf} its table. */
+    public static final String DEFINITION = "Waybill-Definition";
+
     /** A receipt stays small, so it describes no version that has more refs than this. */
     private static final int MOST_REFS_IN_RECEIPT = 16;
 
@@ -84,10 +88,17 @@ public final class TableReads {
         boolean refsOnly = mode.equals("refs");
         return fromNewest(request, true, table -> {
             String tag = tagOf(table, refsOnly);
-            return request.parameters().getOrDefault("if-none-match", "").contains(tag)
-                    ? new Reply(304, Map.of("ETag", tag), new byte[0], false)
-                    : show(table, refsOnly);
+            if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
+                return new Reply(304, Map.of("ETag", tag), new byte[0], false);
+            }
+            Reply reply = show(table, refsOnly);
+            return request.flag(DEFINITION) ? reply.with(DEFINITION, definitionOf(table.id(), table.head())) : reply;
         });
+    }
+
+    /** Tells one definition of one table from all others. Appends leave it as it is. */
+    public static String definitionOf(long tableId, Head head) {
+        return tableId + "-" + head.definedAt();
     }
 
     /** What a client that holds an earlier version needs in order to have this one. */

@@ -19,6 +19,7 @@ import java.util.Properties;
 import java.util.Scanner;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.apache.iceberg.util.JsonUtil;
 
 /** A real engine in a process of its own, with a catalog named {@code waybill} set up as the manual says. */
 final class Engine implements AutoCloseable {
@@ -82,7 +83,12 @@ final class Engine implements AutoCloseable {
     }
 
     static Engine spark(Site site, Client client) throws IOException {
+        return spark(site, client, Map.of());
+    }
+
+    static Engine spark(Site site, Client client, Map<String, String> more) throws IOException {
         List<String> settings = new ArrayList<>();
+        more.forEach((key, value) -> settings.add("-Dspark.sql.catalog.waybill." + key + "=" + value));
         parse(site.snippet("spark", client)).forEach((key, value) -> settings.add("-D" + key + "=" + value));
         // Lifts the guard against removing orphans that are less than a day old.
         settings.add("-Dspark.testing=true");
@@ -112,12 +118,17 @@ final class Engine implements AutoCloseable {
     }
 
     static Engine python(Site site, Client client) throws IOException {
+        return python(site, client, Map.of());
+    }
+
+    static Engine python(Site site, Client client, Map<String, String> more) throws IOException {
+        String arguments = "**" + JsonUtil.mapper().writeValueAsString(more) + ", uri=";
         return new Engine(
                         "python",
                         List.of(
                                 interpreter(),
                                 Checkout.file("engines/shell/shell.py").toString()))
-                .after(site.snippet("python", client));
+                .after(site.snippet("python", client).replace("uri=", arguments));
     }
 
     /** Returns the rows, each with its values joined by {@code |}. */

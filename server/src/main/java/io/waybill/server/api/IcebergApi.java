@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
@@ -16,6 +17,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
+import io.waybill.server.credentials.Delegation;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
@@ -30,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +51,8 @@ public final class IcebergApi {
     private final Supplier<CompletableFuture<UUID>> spareKeys;
     private final Map<String, String> clientProperties;
     private final List<String> warehouses;
-    private final List<Route> endpoints = List.of(
+    private final @Nullable Delegation delegation;
+    private final List<Route> endpoints = Lists.newArrayList(
             route("GET /v1/namespaces", Operation.LIST_NAMESPACES),
             route("POST /v1/namespaces", Operation.CREATE_NAMESPACE),
             route("GET " + NAMESPACE, Operation.LOAD_NAMESPACE),
@@ -86,16 +90,23 @@ public final class IcebergApi {
     /**
      * @param spareKeys mints a key from the ledger's time
      * @param warehouses the names and locations by which a client may ask for this catalog
+     * @param delegation null if engines bring their own keys to storage
      */
     public IcebergApi(
             Service catalog,
             Supplier<CompletableFuture<UUID>> spareKeys,
             Map<String, String> clientProperties,
-            List<String> warehouses) {
+            List<String> warehouses,
+            @Nullable Delegation delegation) {
         this.catalog = catalog;
         this.spareKeys = spareKeys;
         this.clientProperties = clientProperties;
         this.warehouses = warehouses.stream().map(IcebergApi::canonical).toList();
+        this.delegation = delegation;
+        if (delegation != null) {
+            endpoints.addAll(delegation.routes(
+                    call -> TableIdentifier.of(namespace(call.variable("namespace")), call.variable("table"))));
+        }
     }
 
     public List<Route> routes() {
@@ -122,6 +133,9 @@ public final class IcebergApi {
         ObjectNode defaults = config.putObject("defaults")
                 .put("rest-metrics-reporting-enabled", "false")
                 .put("header." + Headers.CLIENT, UUID.randomUUID().toString());
+        if (delegation != null) {
+            delegation.clientDefaults().forEach(defaults::put);
+        }
         clientProperties.forEach(defaults::put);
         config.putObject("overrides");
         config.put("idempotency-key-lifetime", Ledger.KEY_LIFETIME.toString());
@@ -134,8 +148,10 @@ public final class IcebergApi {
     private Route route(String endpoint, Operation operation) {
         Access access = operation.mutates() ? Access.WRITER : Access.READER;
         return Route.async(endpoint, access, call -> {
-            CompletableFuture<Reply> reply =
-                    spareKey(operation, call).thenCompose(key -> catalog.handle(request(operation, call, key)));
+            CompletableFuture<Reply> reply = spareKey(operation, call).thenCompose(key -> {
+                Request request = request(operation, call, key);
+                return delegation == null ? catalog.handle(request) : delegation.handle(call, request, catalog);
+            });
             return operation == Operation.COMMIT_TABLE ? safeForCreates(reply, call.body()) : reply;
         });
     }

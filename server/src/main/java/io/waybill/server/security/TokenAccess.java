@@ -9,6 +9,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
+import io.waybill.server.credentials.Grants;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
 import java.time.Duration;
@@ -38,6 +39,10 @@ public final class TokenAccess implements AccessControl {
                 new Tokens(adminSecret, tokenLifetime, () -> ledger.standstillMillis() + ledger.now(), oidc),
                 rules,
                 hasLeader);
+    }
+
+    public Grants grants() {
+        return new TableGrants(rules);
     }
 
     @Override

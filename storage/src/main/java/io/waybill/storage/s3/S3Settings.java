@@ -1,6 +1,7 @@
 package io.waybill.storage.s3;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import java.net.URI;
 import java.util.HashMap;
@@ -73,6 +74,14 @@ record S3Settings(
                 flag(properties, "s3.hedge", true));
     }
 
+    /** Only who the node is, and where. Its other properties may be those of another FileIO. */
+    static S3Settings ofIdentity(Map<String, String> properties) {
+        return of(Maps.filterKeys(
+                properties,
+                name -> name.matches(
+                        "client\\.region|s3\\.(region|endpoint|access-key-id|secret-access-key|session-token)")));
+    }
+
     /** Ignoring a property could write files unencrypted, or as the wrong principal. */
     private static void refuseUnknown(Set<String> names) {
         for (String name : names) {
@@ -103,7 +112,7 @@ record S3Settings(
                 .toList();
     }
 
-    private static URI endpoint(String text) {
+    static URI endpoint(String text) {
         if (!text.matches("https?://[^/?#@\\s]+/?") || URI.create(text).getHost() == null) {
             throw new IllegalArgumentException(
                     "The S3 endpoint '%s' is not of the form http[s]://host[:port]".formatted(text));

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Bytes;
 import io.waybill.tables.memory.Content;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Segment {
     private static final byte[] HEADER = {0x1F, (byte) 0x8B, Deflater.DEFLATED, 0, 0, 0, 0, 0, 0, (byte) 0xFF};
     private static final short LAST_BLOCK = 3;
-    private static final int TRAILER_BYTES = Short.BYTES + 2 * Integer.BYTES;
+    static final int TRAILER_BYTES = Short.BYTES + 2 * Integer.BYTES;
     private static final int MAX_STORED_BLOCK = 0xFFFF;
     private static final int STORED_HEADER = 5;
 
@@ -151,9 +152,32 @@ public final class Segment {
             crc = Crc.multiply(crc, segment.crcShift) ^ segment.crc;
             length += segment.length;
         }
-        ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        chunks.add(trailer.putShort(LAST_BLOCK).putInt(crc).putInt(length).array());
+        chunks.add(trailer(crc, length));
         return Content.of(chunks, ids);
+    }
+
+    /**
+     * The new end of a {@link #gzip} member whose last byte of text is replaced, and followed by this segment.
+     *
+     * @param end that byte, which must be stored plain, and the trailer
+     */
+    byte[] appendTo(byte[] end, byte replacement) {
+        ByteBuffer old = ByteBuffer.wrap(end).order(ByteOrder.LITTLE_ENDIAN);
+        byte[] last = {replacement};
+        // A CRC is linear, so a change of the last byte alters it in the same way whatever came before.
+        int change = plain(new byte[] {old.get()}).crc ^ plain(last).crc;
+        checkState(old.getShort() == LAST_BLOCK && standsAlone());
+        return Bytes.concat(
+                last, blocks, trailer(Crc.multiply(old.getInt() ^ change, crcShift) ^ crc, old.getInt() + length));
+    }
+
+    private static byte[] trailer(int crc, int length) {
+        return ByteBuffer.allocate(TRAILER_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .putShort(LAST_BLOCK)
+                .putInt(crc)
+                .putInt(length)
+                .array();
     }
 
     /** The segments' text in order, inflated as it is read. */

@@ -95,6 +95,25 @@ public final class Definition {
                 + fields.stream().mapToLong(segment -> 64 + segment.size()).sum();
     }
 
+    /** Which table a definition is of, and where it puts files. */
+    public record Placement(String uuid, Territory territory) {}
+
+    /** Reads no schema. Null if there is no such table. */
+    public static @Nullable Placement placement(Rows rows, long tableId) {
+        byte[] row = rows.get(RowKind.DEFINITION.of(tableId).pack());
+        return row == null
+                ? null
+                : JsonUtil.parse(
+                        new String(row, UTF_8),
+                        json -> new Placement(
+                                json.path("table-uuid").asText(Long.toString(tableId)),
+                                new Territory(
+                                        JsonUtil.getString("location", json),
+                                        json.has("properties")
+                                                ? JsonUtil.getStringMap("properties", json)
+                                                : Map.of())));
+    }
+
     static Definition read(Rows rows, long tableId) {
         SortedMap<Integer, StoredSchema> schemas = new TreeMap<>();
         RowKind.SCHEMA.forEach(rows, tableId, (id, json) -> {

@@ -217,6 +217,22 @@ public final class Footprint {
         return tablesIn(rows, directory, 1).stream().anyMatch(id -> id != tableId);
     }
 
+    /**
+     * The tables that are entered in or below a directory, or the widest one around it that a table has had. The search
+     * stops once it has over {@code limit}.
+     */
+    public static Set<Long> tablesWithinReach(Rows rows, long tableId, String directory, int limit) {
+        String widest = directory;
+        for (String parent = parentOf(directory); !parent.isEmpty(); parent = parentOf(parent)) {
+            if (rows.get(key(tableId, parent, Use.WRITTEN)) != null) {
+                widest = parent;
+            }
+        }
+        Set<Long> tables = new HashSet<>();
+        collect(rows, below(widest), tables, limit);
+        return tables;
+    }
+
     /** The condition that no table has had files in a directory or below it. */
     public static Condition isUnused(String directory) {
         return new Condition.Empty(below(directory).pack(), below(directory).packEnd());

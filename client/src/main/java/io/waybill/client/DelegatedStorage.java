@@ -1,0 +1,123 @@
+package io.waybill.client;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.waybill.client.transport.Answer;
+import io.waybill.client.transport.Call;
+import io.waybill.client.transport.Sender;
+import io.waybill.protocol.Problem;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.RESTException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.ErrorHandlers;
+import org.apache.iceberg.rest.ResourcePaths;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each table a {@code FileIO} with the access that the catalog delegates for it. The catalog is asked for every
+ * table object, since the name may stand for another table by now, or the grant may have changed.
+ */
+final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Closeable {
+    /** Iceberg's own provider would renew keys there, but only through one node. */
+    private static final String REFRESH_ENDPOINT = "client.refresh-credentials-endpoint";
+
+    private static final String PROVIDER = "client.credentials-provider";
+    private static final ObjectMapper JSON = new ObjectMapper();
+
+    private final Sender sender;
+    private final ResourcePaths paths;
+    private final Map<String, String> properties;
+    private final @Nullable Object hadoopConf;
+
+    /** Tables may still use one that is evicted, so it is left to close itself when it is collected. */
+    private final Cache<Map<String, String>, FileIO> byConfig = Caffeine.newBuilder()
+            .maximumSize(256)
+            .expireAfterAccess(Duration.ofHours(1))
+            .executor(Runnable::run)
+            .build();
+
+    DelegatedStorage(Sender sender, ResourcePaths paths, Map<String, String> properties, @Nullable Object hadoopConf) {
+        this.sender = sender;
+        this.paths = paths;
+        this.properties = properties;
+        this.hadoopConf = hadoopConf;
+    }
+
+    /** Whether the catalog offers access, and the application has not declined it. */
+    static boolean isWanted(Map<String, String> properties) {
+        return properties.containsKey("waybill.access-delegation")
+                && !"none".equalsIgnoreCase(properties.get("header.X-Iceberg-Access-Delegation"));
+    }
+
+    static Map<String, String> configIn(Answer answer) {
+        try (InputStream body =
+                answer.orThrow(ErrorHandlers.tableErrorHandler()).content()) {
+            Map<String, String> config = new HashMap<>();
+            JSON.readTree(body)
+                    .path("config")
+                    .properties()
+                    .forEach(it -> config.put(it.getKey(), it.getValue().asText()));
+            return config;
+        } catch (IOException e) {
+            // The parser's message may quote a secret.
+            throw new RESTException("The catalog's credentials are not valid JSON");
+        }
+    }
+
+    @Override
+    public FileIO apply(TableIdentifier table) {
+        String endpoint = paths.table(table) + "/credentials";
+        Answer answer = sender.send(Call.get(endpoint, table));
+        // A table to which no access is given still loads, and its first use of storage says why.
+        return byConfig.get(
+                answer.status() == Problem.UNPROCESSABLE.status()
+                        ? Map.of(REFRESH_ENDPOINT, endpoint)
+                        : configIn(answer),
+                this::open);
+    }
+
+    @Override
+    public void close() {
+        byConfig.asMap().values().forEach(FileIO::close);
+    }
+
+    private FileIO open(Map<String, String> config) {
+        Map<String, String> all = new HashMap<>(properties);
+        all.keySet().removeIf(DelegatedStorage::isKey);
+        all.putAll(config);
+        if (config.containsKey(REFRESH_ENDPOINT)) {
+            Map.copyOf(all).forEach((name, value) -> all.put(PROVIDER + "." + name, value));
+            all.keySet().removeIf(DelegatedStorage::isKey);
+            // It is named in text, so that applications without Amazon's SDK never load it.
+            all.put(PROVIDER, "io.waybill.client.VendedKeys");
+            all.put(PROVIDER + "." + VendedKeys.ENDPOINT, config.get(REFRESH_ENDPOINT));
+            all.put(
+                    PROVIDER + "." + VendedKeys.NODES,
+                    sender.nodes().seeds().stream().map(URI::toString).collect(Collectors.joining(",")));
+        }
+        all.put("init-creation-stacktrace", "false");
+        return CatalogUtil.loadFileIO(
+                all.getOrDefault(CatalogProperties.FILE_IO_IMPL, "org.apache.iceberg.aws.s3.S3FileIO"),
+                all,
+                hadoopConf);
+    }
+
+    /** Whether a property tells Iceberg where to get keys. */
+    private static boolean isKey(String name) {
+        return name.equals(REFRESH_ENDPOINT)
+                || name.startsWith(PROVIDER)
+                || name.matches("s3\\.(access-key-id|secret-access-key|session-token.*)");
+    }
+}

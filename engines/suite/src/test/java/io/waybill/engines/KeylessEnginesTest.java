@@ -1,0 +1,116 @@
+package io.waybill.engines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.base.Ascii;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Real engines with vended credentials. Each writes its own namespace, and reads a table that another principal wrote. */
+class KeylessEnginesTest {
+    private static KeylessSite site;
+
+    @BeforeAll
+    static void start() throws IOException {
+        site = KeylessSite.start("sts");
+        try (Engine python = python(Client.STOCK, site.team("shared"))) {
+            python.run("catalog.create_table('shared.cargo', rows.schema).append(rows)");
+        }
+    }
+
+    @AfterAll
+    static void stop() {
+        site.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sparkWritesReadsAndRenewsItsKeys(Client client) throws IOException {
+        String team = "spark_" + Ascii.toLowerCase(client.name());
+        try (Engine spark = Engine.spark(site.site(), client, Map.of("credential", readerOfShared(team)))) {
+            site.sts().withExpiredKeys(() -> spark.run("CREATE TABLE " + team + ".t AS SELECT * FROM shared.cargo"));
+            spark.run("INSERT INTO " + team + ".t VALUES (4)");
+            spark.run("DELETE FROM " + team + ".t WHERE id = 1");
+            spark.run("CALL system.expire_snapshots('" + team + ".t', TIMESTAMP '2100-01-01')");
+
+            assertThat(spark.value("SELECT sum(id) FROM " + team + ".t")).isEqualTo("9");
+            assertThat(spark.value("SELECT count(*) FROM " + team + ".t.snapshots"))
+                    .isEqualTo("1");
+            assertThatThrownBy(() -> spark.run("INSERT INTO shared.cargo VALUES (4)"))
+                    .hasMessageContaining("Access Denied");
+        }
+    }
+
+    @Test
+    void trinoWritesReadsAndRenewsItsKeys() throws IOException {
+        try (Engine trino = Engine.trino(
+                site.site(),
+                Map.of(
+                        "iceberg.rest-catalog.vended-credentials-enabled", "true",
+                        "iceberg.rest-catalog.security", "OAUTH2",
+                        "iceberg.rest-catalog.oauth2.credential", readerOfShared("trino")))) {
+            site.sts()
+                    .withExpiredKeys(
+                            () -> trino.run("CREATE TABLE waybill.trino.t AS SELECT * FROM waybill.shared.cargo"));
+            trino.run("INSERT INTO waybill.trino.t VALUES (4)");
+            trino.run("DELETE FROM waybill.trino.t WHERE id = 1");
+            trino.run("ALTER TABLE waybill.trino.t EXECUTE expire_snapshots(retention_threshold => '0s')");
+            trino.run("ALTER TABLE waybill.trino.t EXECUTE remove_orphan_files(retention_threshold => '0s')");
+            site.sts().withExpiredKeys(() -> trino.run("CREATE TABLE waybill.trino.staged AS SELECT 7 AS id"));
+
+            assertThat(trino.value("SELECT sum(id) FROM waybill.trino.t")).isEqualTo("9");
+            assertThat(trino.value("SELECT id FROM waybill.trino.staged")).isEqualTo("7");
+            assertThatThrownBy(() -> trino.run("INSERT INTO waybill.shared.cargo VALUES (4)"))
+                    .hasMessageContaining("Access Denied");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void pythonWritesAndReads(Client client) throws IOException {
+        String team = "python_" + Ascii.toLowerCase(client.name());
+        try (Engine python = python(client, readerOfShared(team))) {
+            assertThat(python.value("""
+                    with catalog.create_table_transaction("%1$s.t", rows.schema) as staged:
+                        staged.append(catalog.load_table("shared.cargo").scan().to_arrow())
+                    table = catalog.load_table("%1$s.t")
+                    table.append(rows)
+                    print(table.scan().to_arrow().num_rows)
+                    """.formatted(team))).isEqualTo("6");
+            assertThatThrownBy(() -> python.run("catalog.load_table('shared.cargo').append(rows)"))
+                    .hasMessageContaining("ACCESS_DENIED");
+        }
+    }
+
+    @Test
+    void waybillsPythonClientRenewsItsKeys() throws IOException {
+        try (Engine python = python(Client.WAYBILL, readerOfShared("renewing"))) {
+            site.sts().withExpiredKeys(() -> python.run("table = catalog.load_table('shared.cargo')"));
+            site.sts().withExpiredKeys(() -> python.run("""
+                    with catalog.create_table_transaction("renewing.t", rows.schema) as staged:
+                        staged.append(table.scan().to_arrow())
+                    """));
+
+            assertThat(python.value("print(catalog.load_table('renewing.t').scan().to_arrow().num_rows)"))
+                    .isEqualTo("3");
+        }
+    }
+
+    private static String readerOfShared(String team) {
+        String credential = site.team(team);
+        site.grant(team, "read", "shared");
+        return credential;
+    }
+
+    private static Engine python(Client client, String credential) throws IOException {
+        Engine python = Engine.python(site.site(), client, Map.of("credential", credential));
+        python.run("import pyarrow as pa; rows = pa.table({'id': [1, 2, 3]})");
+        return python;
+    }
+}

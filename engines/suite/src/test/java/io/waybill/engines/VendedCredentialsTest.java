@@ -1,0 +1,144 @@
+package io.waybill.engines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.waybill.cli.LocalService;
+import io.waybill.client.WaybillCatalog;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.SerializationUtil;
+import org.junit.jupiter.api.Test;
+
+class VendedCredentialsTest extends DelegationScenario {
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @Override
+    String mode() {
+        return "sts";
+    }
+
+    @Test
+    void aWorkersCopyRenewsItsKeysAfterTheLeaderIsKilledUntilItsGrantIsRevoked() throws IOException {
+        String file = fileIn(admin.createTable(name("t"), SCHEMA));
+        LocalService leader = site.cluster().nodes().getFirst();
+        site.admin().post("/v1/admin/leader", Map.of("id", leader.id()));
+        AtomicReference<byte[]> shipped = new AtomicReference<>();
+        try (WaybillCatalog driver = connect(site.cluster().uris(), "credential", credential)) {
+            site.sts()
+                    .withExpiredKeys(() -> shipped.set(SerializationUtil.serializeToBytes(
+                            driver.loadTable(name("t")).io())));
+        }
+        leader.kill();
+        try (FileIO before = SerializationUtil.deserializeFromBytes(shipped.get());
+                FileIO after = SerializationUtil.deserializeFromBytes(shipped.get())) {
+            assertThat(read(before, file)).isEqualTo("rows");
+            site.grant(team, "none", team);
+            assertThatThrownBy(() -> read(after, file)).isInstanceOf(ForbiddenException.class);
+        } finally {
+            leader.start().awaitReady();
+        }
+    }
+
+    @Test
+    void everyNodeConfirmsATagOnlyWhileItsKeysAreFreshAndSuitTheCaller() throws Exception {
+        catalog.createTable(name("t"), SCHEMA);
+        site.grant(team, "read", team);
+        String token = site.admin().logIn(credential);
+        URI first = site.cluster().uris().getFirst();
+        String tag = load(first, token, "vended-credentials", "")
+                .headers()
+                .firstValue("ETag")
+                .orElseThrow();
+        HttpResponse<String> declined = load(first, token, "none", "");
+        assertThat(declined.body()).doesNotContain("s3.");
+
+        for (URI node : site.cluster().uris()) {
+            assertThat(load(node, token, "vended-credentials", tag).statusCode())
+                    .isEqualTo(304);
+            assertHasKeys(load(node, token, "vended-credentials", tag.replaceAll("~\\d+\"", "~1\"")));
+            assertHasKeys(load(
+                    node,
+                    token,
+                    "vended-credentials",
+                    declined.headers().firstValue("ETag").orElseThrow()));
+            assertHasKeys(load(node, site.admin().token(), "vended-credentials", tag));
+        }
+        site.grant(team, "write", team);
+        for (URI node : site.cluster().uris()) {
+            assertHasKeys(load(node, token, "vended-credentials", tag));
+        }
+    }
+
+    @Test
+    void aLargeReplyFromAnyNodeCarriesKeysThatNoNodeStores() throws Exception {
+        byte[] noise = new byte[700_000];
+        new Random(1).nextBytes(noise);
+        catalog.buildTable(name("t"), SCHEMA)
+                .withProperty("noise", Base64.getEncoder().encodeToString(noise))
+                .create();
+        List<String> secrets = new ArrayList<>();
+        secrets.add(catalog.newCreateTableTransaction(name("staged"), SCHEMA)
+                .table()
+                .io()
+                .properties()
+                .get("s3.secret-access-key"));
+        for (URI node : site.cluster().uris()) {
+            for (String token : List.of(site.admin().token(), site.admin().logIn(credential))) {
+                secrets.add(
+                        configIn(load(node, token, "vended-credentials", "")).get("s3.secret-access-key"));
+            }
+        }
+
+        assertThat(secrets).doesNotHaveDuplicates().doesNotContainNull();
+        try (Stream<Path> files = Files.walk(site.cluster().dir())) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+                assertThat(secrets).as(file.toString()).noneMatch(text::contains);
+            }
+        }
+    }
+
+    private HttpResponse<String> load(URI node, String token, String delegation, String tag) throws Exception {
+        return HTTP.send(
+                HttpRequest.newBuilder(node.resolve(path("t")))
+                        .headers(
+                                "Authorization",
+                                "Bearer " + token,
+                                "X-Iceberg-Access-Delegation",
+                                delegation,
+                                "If-None-Match",
+                                tag)
+                        .build(),
+                HttpResponse.BodyHandlers.ofString());
+    }
+
+    private static void assertHasKeys(HttpResponse<String> reply) {
+        Instant expiry = Instant.ofEpochMilli(Long.parseLong(configIn(reply).get("s3.session-token-expires-at-ms")));
+        assertThat(Duration.between(Instant.now(), expiry)).isBetween(Duration.ofMinutes(7), Duration.ofMinutes(15));
+    }
+
+    private static Map<String, String> configIn(HttpResponse<String> reply) {
+        assertThat(reply.statusCode()).isEqualTo(200);
+        return JsonUtil.parse(reply.body(), json -> JsonUtil.getStringMap("config", json));
+    }
+}

@@ -1,0 +1,216 @@
+package io.waybill.server.credentials;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Throwables;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
+import io.waybill.catalog.names.TableDirectories;
+import io.waybill.catalog.tables.TableReads;
+import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Problem;
+import io.waybill.server.api.Service;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Route;
+import io.waybill.server.http.Route.Access;
+import io.waybill.server.http.Threads;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.gzip.ExtendedObject;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds access to storage to the replies that show a table, and serves the endpoints that renew it. It runs on the node
+ * that received the request, after all else. So no secret passes through the ledger, the audit log, another node or a
+ * cache of replies. The caller's grant is confirmed last, after every wait.
+ */
+public final class Delegation implements AutoCloseable {
+    /** The request header by which a client asks for access. */
+    public static final String HEADER = "X-Iceberg-Access-Delegation";
+
+    private static final String IF_NONE_MATCH = "if-none-match";
+    private static final String TABLE = "/v1/namespaces/{namespace}/tables/{table}";
+    private static final Set<Operation> SHOW_A_TABLE =
+            Set.of(Operation.LOAD_TABLE, Operation.CREATE_TABLE, Operation.REGISTER_TABLE);
+    private static final TableDirectories NOWHERE = new TableDirectories(List.of(), List.of());
+
+    /** The catalog's tag, then whose handout came with it, and until when that is fresh. Any node can judge it. */
+    private static final Pattern TAG = Pattern.compile("(?:W/)?(\"[^\"~]+)~(\\w+)~(\\d{1,18})\"");
+
+    private final Grants grants;
+    private final DirectoryFinder finder;
+    private final Mechanism mechanism;
+    private final InstantSource clock;
+
+    public Delegation(
+            Ledger ledger, TableDirectories.Bounds bounds, Grants grants, Mechanism mechanism, InstantSource clock) {
+        this.grants = grants;
+        this.finder = new DirectoryFinder(ledger, bounds);
+        this.mechanism = mechanism;
+        this.clock = clock;
+    }
+
+    /** The first makes stock clients ask unless they are told not to. The second tells Waybill's own that they can. */
+    public Map<String, String> clientDefaults() {
+        return Map.of("header." + HEADER, mechanism.name(), "waybill.access-delegation", mechanism.name());
+    }
+
+    /** @param tableOf reads the table's name from a call's path */
+    public List<Route> routes(Function<Call, TableIdentifier> tableOf) {
+        return List.of(Route.async(
+                "GET " + TABLE + "/credentials",
+                Access.READER,
+                call -> serve(
+                        call,
+                        tableOf.apply(call),
+                        permit -> mechanism.handOut(permit).thenApply(Handout::alone))));
+    }
+
+    /** Has the catalog serve a request, and adds access to the reply if the call asks for that. */
+    public CompletableFuture<Reply> handle(Call call, Request request, Service catalog) {
+        if (!SHOW_A_TABLE.contains(request.operation())
+                || call.header(HEADER, "none").equalsIgnoreCase("none")) {
+            return catalog.handle(request);
+        }
+        return request.operation() == Operation.LOAD_TABLE
+                ? load(request, catalog)
+                : catalog.handle(request)
+                        .thenComposeAsync(
+                                reply -> reply.status() == 200
+                                        ? afterCreate(call, request, reply)
+                                        : completedFuture(reply),
+                                Threads.VIRTUAL);
+    }
+
+    @Override
+    public void close() {
+        mechanism.close();
+    }
+
+    private CompletableFuture<Reply> serve(
+            Call call, TableIdentifier table, Function<Permit, CompletableFuture<Reply>> answer) {
+        Principal principal = call.principal();
+        return grants.mayWrite(principal, table)
+                // A staged table's files are not yet a reader's to see.
+                .thenCompose(writes -> finder.find(
+                                table, null, writes ? call.query().get(Permit.STAGED) : null)
+                        .thenCompose(found ->
+                                answer.apply(new Permit(principal, writes, table, found.directories(), found.staged())))
+                        .thenCompose(reply ->
+                                grants.confirm(principal, table, writes).thenApply(_ -> reply)))
+                .exceptionally(failure -> {
+                    Refusal refusal = refusalIn(failure);
+                    return Reply.error(refusal.problem(), refusal.reason());
+                });
+    }
+
+    private CompletableFuture<Reply> load(Request request, Service catalog) {
+        Principal principal = request.caller().principal();
+        CompletableFuture<Boolean> mayWrite = grants.mayWrite(principal, request.table());
+        Matcher held = TAG.matcher(request.parameters().getOrDefault(IF_NONE_MATCH, ""));
+        // A 304 keeps the client's handout in use too. Without a grant, the catalog's own check says how to refuse.
+        CompletableFuture<String> tag = held.matches() && clock.millis() < Long.parseLong(held.group(3))
+                ? mayWrite.thenApply(
+                                writes -> held.group(2).equals(holder(principal, writes)) ? held.group(1) + '"' : "")
+                        .exceptionally(_ -> "")
+                : completedFuture("");
+        return tag.thenCompose(
+                        it -> catalog.handle(request.with(Map.of(IF_NONE_MATCH, it, TableReads.DEFINITION, "true"))))
+                .thenCompose(reply -> switch (reply.status()) {
+                    case 200 -> extend(reply, principal, request.table(), mayWrite, null);
+                    case 304 -> completedFuture(reply.with("ETag", held.group()));
+                    default -> completedFuture(reply);
+                });
+    }
+
+    /** The change has landed, so no failure here may look like its refusal. */
+    private CompletableFuture<Reply> afterCreate(Call call, Request request, Reply reply) {
+        JsonNode sent = call.json();
+        TableIdentifier table =
+                TableIdentifier.of(request.namespace(), sent.path("name").asText());
+        Reply shown = reply;
+        String staged = null;
+        if (request.operation() == Operation.CREATE_TABLE
+                && sent.path("stage-create").booleanValue()) {
+            // A reply from another node can be read only once.
+            byte[] body = reply.body();
+            shown = new Reply(200, reply.headers(), body, false);
+            staged = JsonUtil.parse(
+                    new String(body, UTF_8),
+                    json -> json.at("/metadata/location").asText());
+        }
+        return extend(shown, call.principal(), table, grants.mayWrite(call.principal(), table), staged)
+                .exceptionally(failure -> Reply.error(
+                        Problem.UNAVAILABLE,
+                        "The request succeeded, but no access to the table's storage can be given: "
+                                + Throwables.getRootCause(failure).getMessage()));
+    }
+
+    private CompletableFuture<Reply> extend(
+            Reply reply,
+            Principal principal,
+            TableIdentifier table,
+            CompletableFuture<Boolean> mayWrite,
+            @Nullable String staged) {
+        return mayWrite.thenCompose(writes -> finder.find(table, reply.headers().get(TableReads.DEFINITION), staged)
+                        .thenCompose(found -> mechanism.handOut(
+                                new Permit(principal, writes, table, found.directories(), found.staged())))
+                        .exceptionally(failure -> {
+                            // The table must still load, or nobody could move it to a better place.
+                            var _ = refusalIn(failure);
+                            return Handout.of(
+                                    mechanism.referral(new Permit(principal, writes, table, NOWHERE, false)),
+                                    null,
+                                    null,
+                                    Instant.EPOCH);
+                        })
+                        .thenCompose(handout -> grants.confirm(principal, table, writes)
+                                .thenApply(_ -> join(reply, handout, holder(principal, writes)))))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        reply.content().discard();
+                    }
+                });
+    }
+
+    private static Reply join(Reply reply, Handout handout, String holder) {
+        Map<String, String> headers = new HashMap<>(reply.headers());
+        headers.remove(TableReads.DEFINITION);
+        headers.put("Cache-Control", "no-store");
+        headers.computeIfPresent(
+                "ETag",
+                (_, tag) -> tag.substring(0, tag.length() - 1) + "~" + holder + "~"
+                        + handout.freshUntil().toEpochMilli() + '"');
+        return new Reply(
+                200, headers, new ExtendedObject(reply.content(), reply.gzipped(), handout.fields()), reply.gzipped());
+    }
+
+    /** It need not be secret or unique, since a false tag earns only a 304. */
+    private static String holder(Principal principal, boolean writes) {
+        return (writes ? "w" : "r") + Integer.toHexString(principal.name().hashCode());
+    }
+
+    /** Any other failure is thrown on. */
+    private static Refusal refusalIn(Throwable failure) {
+        if (Throwables.getRootCause(failure) instanceof Refusal refusal) {
+            return refusal;
+        }
+        throw new CompletionException(failure);
+    }
+}

@@ -1,0 +1,14 @@
+package io.waybill.server.credentials;
+
+import io.waybill.catalog.Principal;
+import java.util.concurrent.CompletableFuture;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** What delegation needs to know of a principal's grants. Each call fails with a rejection if they fall short. */
+public interface Grants {
+    /** Whether a principal, which must be allowed to read a table, may also write it. */
+    CompletableFuture<Boolean> mayWrite(Principal principal, TableIdentifier table);
+
+    /** Succeeds only if no revocation of that access has returned. */
+    CompletableFuture<?> confirm(Principal principal, TableIdentifier table, boolean writes);
+}

@@ -1,0 +1,19 @@
+package io.waybill.server.credentials;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** A way to have storage enforce a {@link Permit}. Its methods may run on an event loop, so they must not block. */
+public abstract class Mechanism implements AutoCloseable {
+    /** Its name in the header {@code X-Iceberg-Access-Delegation}. */
+    abstract String name();
+
+    /** The settings that send a client to the table's endpoint, where it gets access or learns why not. */
+    abstract Map<String, String> referral(Permit permit);
+
+    /** Fails with a refusal if this mechanism cannot keep a client to the permit. */
+    abstract CompletableFuture<Handout> handOut(Permit permit);
+
+    @Override
+    public void close() {}
+}

@@ -1,0 +1,49 @@
+package io.waybill.server.credentials;
+
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.names.TableDirectories;
+import java.util.List;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.rest.RESTUtil;
+
+/**
+ * What one principal may do in storage through one table. Every {@link Mechanism} enforces exactly this.
+ *
+ * @param staged whether the table has yet to be created
+ */
+record Permit(
+        Principal principal, boolean writes, TableIdentifier table, TableDirectories directories, boolean staged) {
+    /** The query parameter by which a staged table's client names its directory. */
+    static final String STAGED = "staged";
+
+    enum Action {
+        /** Includes listing. */
+        READ,
+        WRITE,
+        DELETE
+    }
+
+    /** The directories below which an action is allowed. */
+    List<String> where(Action action) {
+        return switch (action) {
+            case READ -> directories.readable();
+            case WRITE -> writes ? directories.own() : List.of();
+            // A table whose files only the catalog may delete needs no more than an empty list here.
+            case DELETE -> where(Action.WRITE);
+        };
+    }
+
+    /** The path of one of the table's endpoints, relative to the catalog's URI. */
+    String endpoint(String name) {
+        return "v1/namespaces/%s/tables/%s/%s%s"
+                .formatted(
+                        encode(String.join("\u001f", table.namespace().levels())),
+                        encode(table.name()),
+                        name,
+                        staged ? "?" + STAGED + "=" + encode(directories.own().getFirst()) : "");
+    }
+
+    private static String encode(String text) {
+        return RESTUtil.encodeString(text).replace("+", "%20");
+    }
+}

@@ -1,0 +1,160 @@
+package io.waybill.server.credentials;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.CacheLoader;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.google.common.base.Strings;
+import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.server.credentials.Permit.Action;
+import io.waybill.server.http.Threads;
+import io.waybill.storage.s3.Sts;
+import io.waybill.tables.Refusal;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Vends temporary keys from STS. They are cached by their whole {@link Permit}, so none reaches a second principal, and
+ * live only in the memory of the node that got them. Keys are given out for the first half of their life, and those in
+ * use are replaced in the background before that ends.
+ */
+public final class Vending extends Mechanism {
+    private static final Logger LOG = LoggerFactory.getLogger(Vending.class);
+    private static final int MAX_WAITING = 1024;
+    private static final int BYTES_PER_ENTRY = 1024;
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
+
+    private final Sts sts;
+    private final Terms terms;
+    private final InstantSource clock;
+    private final Semaphore waiting = new Semaphore(MAX_WAITING);
+    private final RateLimiter warnings = RateLimiter.create(1);
+    private final AsyncLoadingCache<Permit, Result> cache;
+
+    /** @param nodesKey the KMS key under which the nodes write manifests and metadata files, if any */
+    public record Terms(
+            Duration lifetime,
+            NamespaceSetting roles,
+            NamespaceSetting kmsKeys,
+            @Nullable String nodesKey) {}
+
+    /** A failure is cached too, so that clients' retries do not all reach an STS that is in trouble. */
+    private record Result(CompletableFuture<Handout> handout, Instant keptUntil) {}
+
+    public Vending(Sts sts, Terms terms, InstantSource clock) {
+        this.sts = sts;
+        this.terms = terms;
+        this.clock = clock;
+        this.cache = Caffeine.newBuilder()
+                .executor(Threads.VIRTUAL)
+                .ticker(() -> TimeUnit.MILLISECONDS.toNanos(clock.millis()))
+                .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
+                .weigher((Permit _, Result result) -> BYTES_PER_ENTRY
+                        + result.handout()
+                                .thenApply(it -> it.fields().size())
+                                .exceptionally(_ -> 0)
+                                .join())
+                .expireAfter(Expiry.writing(
+                        (Permit _, Result result) -> Duration.between(clock.instant(), result.keptUntil())))
+                .refreshAfterWrite(terms.lifetime().dividedBy(3))
+                .buildAsync(new CacheLoader<Permit, Result>() {
+                    @Override
+                    public Result load(Permit permit) {
+                        return attempt(permit);
+                    }
+
+                    @Override
+                    public Result reload(Permit permit, Result held) {
+                        Result next = attempt(permit);
+                        return next.handout().isCompletedExceptionally() ? held : next;
+                    }
+                });
+    }
+
+    @Override
+    String name() {
+        return "vended-credentials";
+    }
+
+    @Override
+    Map<String, String> referral(Permit permit) {
+        return Map.of("client.refresh-credentials-endpoint", permit.endpoint("credentials"));
+    }
+
+    @Override
+    CompletableFuture<Handout> handOut(Permit permit) {
+        return cache.get(permit).thenCompose(Result::handout);
+    }
+
+    @Override
+    public void close() {
+        sts.close();
+    }
+
+    private Result attempt(Permit permit) {
+        if (!waiting.tryAcquire()) {
+            return failed(new UnavailableException("Too many requests are waiting for credentials from STS"));
+        }
+        try {
+            Handout handout = mint(permit);
+            return new Result(completedFuture(handout), handout.freshUntil());
+        } catch (Refusal refusal) {
+            return failed(refusal);
+        } catch (IOException e) {
+            if (warnings.tryAcquire()) {
+                LOG.warn("No credentials can be vended. {}", e.getMessage());
+            }
+            return failed(new UnavailableException("STS gave no credentials for the table; the node's log says why"));
+        } finally {
+            waiting.release();
+        }
+    }
+
+    private Result failed(RuntimeException failure) {
+        return new Result(
+                CompletableFuture.failedFuture(failure), clock.instant().plus(PAUSE_AFTER_FAILURE));
+    }
+
+    private Handout mint(Permit permit) throws IOException {
+        Namespace namespace = permit.table().namespace();
+        String role = terms.roles().of(namespace);
+        List<String> kmsKeys = Stream.concat(
+                        terms.kmsKeys().along(namespace).stream(), Stream.ofNullable(terms.nodesKey()))
+                .distinct()
+                .toList();
+        String policy = SessionPolicy.of(permit, role == null ? "aws" : partitionOf(role), kmsKeys);
+        Sts.Keys keys = sts.assumeRole(role, permit.principal().name(), policy, terms.lifetime());
+        Map<String, String> config = new HashMap<>(referral(permit));
+        config.put("s3.access-key-id", keys.id());
+        config.put("s3.secret-access-key", keys.secret());
+        config.put("s3.session-token", keys.token());
+        config.put("s3.session-token-expires-at-ms", Long.toString(keys.expiry().toEpochMilli()));
+        Instant now = clock.instant();
+        return Handout.of(
+                config,
+                terms.kmsKeys().of(namespace),
+                permit.where(Action.READ).stream().reduce(Strings::commonPrefix).orElseThrow(),
+                now.plus(Duration.between(now, keys.expiry()).dividedBy(2)));
+    }
+
+    /** Amazon's partitions, such as {@code aws-cn}, each name buckets in their own way. Other stores follow the first. */
+    private static String partitionOf(String role) {
+        return role.startsWith("arn:aws-") ? role.split(":", 3)[1] : "aws";
+    }
+}
