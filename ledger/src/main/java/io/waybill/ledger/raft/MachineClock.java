@@ -9,6 +9,9 @@ import java.time.InstantSource;
  * wait or put a clock wrong. JRaft's timers, the periods of chores and the timeouts of single calls run in real time.
  */
 public interface MachineClock {
+    /** For what must keep pace with those timers even while a test stops or skips a node's clocks. */
+    MachineClock REAL_TIME = system();
+
     /** The wall clock, in epoch milliseconds. It may be wrong, and may step either way. */
     long wallMillis();
 

@@ -11,6 +11,7 @@ import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.Roster;
 import io.waybill.ledger.raft.engine.ApplyLag;
@@ -69,7 +70,8 @@ public final class Elections {
      */
     int resignAfterMillis() {
         Roster roster = engine.roster();
-        long since = System.nanoTime() - MILLISECONDS.toNanos(engine.timeout().mostMillis());
+        long since = MachineClock.REAL_TIME.nanoTime()
+                - MILLISECONDS.toNanos(engine.timeout().mostMillis());
         long lately = roster.voters().stream()
                 .filter(voter -> answeredAt.getOrDefault(voter, since) - since > 0)
                 .count();
@@ -80,10 +82,10 @@ public final class Elections {
 
     /** JRaft would give up after half of the configured timeout, and so could keep no leader on slow nodes. */
     CompletableFuture<AppendEntriesResponse> sendHeartbeat(Member follower, Message heartbeat) {
-        long sentAt = System.nanoTime();
+        long sentAt = MachineClock.REAL_TIME.nanoTime();
         return network.call(follower, Topic.HEARTBEAT, heartbeat.toByteArray(), timeoutMillis())
                 .thenApply(reply -> {
-                    long now = System.nanoTime();
+                    long now = MachineClock.REAL_TIME.nanoTime();
                     answeredAt.put(follower, now);
                     engine.timeout().sawDelay(now - sentAt);
                     return RaftCalls.parse(reply, AppendEntriesResponse.parser());

@@ -29,6 +29,7 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.util.Utils;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.Roster;
@@ -106,8 +107,7 @@ public final class Engine implements AutoCloseable {
         this.config = config;
         this.node = new NodeImpl(GROUP, Peers.peer(config.self()));
         this.gate = new CommitGate(Peers.peer(config.self()), this::term, config.clock()::nanoTime);
-        this.timeout =
-                new ElectionTimeout(config.electionTimeout(), System::nanoTime); // JRaft's timers use this clock.
+        this.timeout = new ElectionTimeout(config.electionTimeout(), MachineClock.REAL_TIME::nanoTime);
         this.roster = Roster.ofVoters(config.founders());
     }
 

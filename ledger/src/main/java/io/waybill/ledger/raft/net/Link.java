@@ -33,7 +33,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     /** Without this pause, each of hundreds of messages a second to a dead peer would try a connection of its own. */
     private static final long RECONNECT_NANOS = MILLISECONDS.toNanos(25);
 
-    private final long openedAt = System.nanoTime();
+    private final long openedAt = MachineClock.REAL_TIME.nanoTime();
     private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
     private final MachineClock clock;
     private final ScheduledExecutorService thread;
@@ -113,7 +113,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     }
 
     boolean shouldReopen() {
-        return isClosed() && System.nanoTime() - openedAt > RECONNECT_NANOS;
+        return isClosed() && MachineClock.REAL_TIME.nanoTime() - openedAt > RECONNECT_NANOS;
     }
 
     private boolean isClosed() {
