@@ -12,16 +12,20 @@ class FirstReleaseUpgradeTest extends UpgradeScenario {
     void dataAndBackupsOpenWholeAndNoKeyThatItMayHaveDecidedIsTaken() throws Exception {
         upgradeAndRestore("f05b5af");
         assertThat(changeUnderANewKey()).isEqualTo(422);
+        assertThat(change(admin())).isEqualTo(422);
 
+        // A request without a key gets one that is dated by the ledger, whose time is a moment behind the client's.
         await().atMost(Duration.ofMinutes(10))
                 .pollInterval(Duration.ofSeconds(1))
-                .until(() -> changeUnderANewKey() == 200);
+                .until(() -> changeUnderANewKey() == 200 && change(admin()) == 200);
         assertWhole();
     }
 
     private int changeUnderANewKey() {
-        return admin().keyed(Rest.newKey())
-                .post("/v1/namespaces/private/properties", "{}")
-                .status();
+        return change(admin().keyed(Rest.newKey()));
+    }
+
+    private static int change(Rest sender) {
+        return sender.post("/v1/namespaces/private/properties", "{}").status();
     }
 }
