@@ -42,6 +42,10 @@ rules may say that it cannot write. Most of the added bytes are presumably MinIO
 By arithmetic, 30,000 tables in use by one principal on three nodes need 75 calls to STS a second. Without replacement in the background, over 1% of the
 peak's loads would wait for one. After a restart of all nodes every first load does.
 
+These figures are from the first cache, which left expiry and refresh to Caffeine's asynchronous cache. On two loaded cores `VendingTest` then failed or timed out in 12 of 20 runs,
+at least once by giving out keys past half of their life. The likely cause is that such a cache dates an entry only after its caller has the value, so that a pause in between
+counts for nothing. Now each use compares the keys' own time with the clock.
+
 ## Clients
 
 Iceberg's own provider renews through one address, so Waybill's Java client brings `VendedKeys`. Two runs failed because Iceberg overwrites

@@ -2,17 +2,14 @@ package io.waybill.server.credentials;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
-import com.github.benmanes.caffeine.cache.CacheLoader;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
 import com.google.common.base.Strings;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.server.credentials.Permit.Action;
 import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.Sts;
-import io.waybill.tables.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -22,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class Vending extends Mechanism {
     private static final Logger LOG = LoggerFactory.getLogger(Vending.class);
     private static final int MAX_WAITING = 1024;
-    private static final int BYTES_PER_ENTRY = 1024;
+    private static final int BYTES_PER_ENTRY = 3 << 10;
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
     private final Sts sts;
@@ -45,7 +41,7 @@ public final class Vending extends Mechanism {
     private final InstantSource clock;
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
     private final RateLimiter warnings = RateLimiter.create(1);
-    private final AsyncLoadingCache<Permit, Result> cache;
+    private final Cache<Permit, Slot> cache;
 
     /** @param nodesKey the KMS key under which the nodes write manifests and metadata files, if any */
     public record Terms(
@@ -54,37 +50,45 @@ public final class Vending extends Mechanism {
             NamespaceSetting kmsKeys,
             @Nullable String nodesKey) {}
 
-    /** A failure is cached too, so that clients' retries do not all reach an STS that is in trouble. */
-    private record Result(CompletableFuture<Handout> handout, Instant keptUntil) {}
+    /** One permit's keys, and its one call to STS at a time. The cache only bounds memory: freshness is judged here. */
+    private final class Slot {
+        private @Nullable Handout held;
+        private @Nullable CompletableFuture<Handout> latest;
+        private Instant nextCall = Instant.MIN;
+
+        synchronized CompletableFuture<Handout> get(Permit permit) {
+            Instant now = clock.instant();
+            if (latest == null || !now.isBefore(nextCall)) {
+                nextCall = Instant.MAX;
+                latest = CompletableFuture.supplyAsync(() -> attempt(permit), Threads.VIRTUAL)
+                        .whenComplete((handout, _) -> settle(handout));
+            }
+            return held != null && now.isBefore(held.freshUntil()) ? completedFuture(held) : latest;
+        }
+
+        /** A failure stands for a moment, so that clients' retries do not all reach an STS that is in trouble. */
+        private synchronized void settle(@Nullable Handout handout) {
+            Instant now = clock.instant();
+            if (handout == null) {
+                nextCall = now.plus(PAUSE_AFTER_FAILURE);
+            } else {
+                held = handout;
+                nextCall = now.plus(Duration.between(now, handout.freshUntil())
+                        .multipliedBy(2)
+                        .dividedBy(3));
+            }
+        }
+    }
 
     public Vending(Sts sts, Terms terms, InstantSource clock) {
         this.sts = sts;
         this.terms = terms;
         this.clock = clock;
         this.cache = Caffeine.newBuilder()
-                .executor(Threads.VIRTUAL)
-                .ticker(() -> TimeUnit.MILLISECONDS.toNanos(clock.millis()))
-                .maximumWeight(Runtime.getRuntime().maxMemory() / 16)
-                .weigher((Permit _, Result result) -> BYTES_PER_ENTRY
-                        + result.handout()
-                                .thenApply(it -> it.fields().size())
-                                .exceptionally(_ -> 0)
-                                .join())
-                .expireAfter(Expiry.writing(
-                        (Permit _, Result result) -> Duration.between(clock.instant(), result.keptUntil())))
-                .refreshAfterWrite(terms.lifetime().dividedBy(3))
-                .buildAsync(new CacheLoader<Permit, Result>() {
-                    @Override
-                    public Result load(Permit permit) {
-                        return attempt(permit);
-                    }
-
-                    @Override
-                    public Result reload(Permit permit, Result held) {
-                        Result next = attempt(permit);
-                        return next.handout().isCompletedExceptionally() ? held : next;
-                    }
-                });
+                .maximumSize(Runtime.getRuntime().maxMemory() / 16 / BYTES_PER_ENTRY)
+                .expireAfterAccess(terms.lifetime())
+                .executor(Runnable::run)
+                .build();
     }
 
     @Override
@@ -99,7 +103,7 @@ public final class Vending extends Mechanism {
 
     @Override
     CompletableFuture<Handout> handOut(Permit permit) {
-        return cache.get(permit).thenCompose(Result::handout);
+        return cache.get(permit, _ -> new Slot()).get(permit);
     }
 
     @Override
@@ -107,28 +111,20 @@ public final class Vending extends Mechanism {
         sts.close();
     }
 
-    private Result attempt(Permit permit) {
+    private Handout attempt(Permit permit) {
         if (!waiting.tryAcquire()) {
-            return failed(new UnavailableException("Too many requests are waiting for credentials from STS"));
+            throw new UnavailableException("Too many requests are waiting for credentials from STS");
         }
         try {
-            Handout handout = mint(permit);
-            return new Result(completedFuture(handout), handout.freshUntil());
-        } catch (Refusal refusal) {
-            return failed(refusal);
+            return mint(permit);
         } catch (IOException e) {
             if (warnings.tryAcquire()) {
                 LOG.warn("No credentials can be vended. {}", e.getMessage());
             }
-            return failed(new UnavailableException("STS gave no credentials for the table; the node's log says why"));
+            throw new UnavailableException("STS gave no credentials for the table; the node's log says why");
         } finally {
             waiting.release();
         }
-    }
-
-    private Result failed(RuntimeException failure) {
-        return new Result(
-                CompletableFuture.failedFuture(failure), clock.instant().plus(PAUSE_AFTER_FAILURE));
     }
 
     private Handout mint(Permit permit) throws IOException {
