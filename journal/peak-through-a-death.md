@@ -9,3 +9,47 @@ nodes' 5.5. There the survivors also inherit the dead node's cores, and no messa
 
 The rig is the smallest that answers it: three 8-core machines for the nodes, three for the blob service and five for the load. A run is
 [void by the generator's own rule](../docs/workloads.md#what-voids-a-run), and void runs are reported too.
+
+## Every run
+
+The peak with slow blobs and no keys, for 200 s after 30 s of rehearsal, timed from 45 s. The leader is killed or frozen at 100 s, for 30 s. The nodes ran from
+the package with its own options, and without an archive. The blob machines had six cores. Each row is one run, in this order, and the last three had the same
+machines and generator. No run broke a promise.
+
+| Build | Fault | Hosts took, of a node's CPU; of the others' | Gave up | Elections | Longest gap, ms | CPU for a commit, ms | KB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `a6618de`, **void** | Kill | 14%; up to 43% | 16 | 1 | 733 | 2.85 | 58 |
+| `477bf1c` | Kill | Under 10%; up to 10% | 2 | 1 | 480 | 2.37 | 58 |
+| 6335daf, **void** | Kill | 13%; up to 14% | 2,280 | 2 | 574 | 2.73 | 149 |
+| `477bf1c` | Freeze | Under 10%; up to 23% | 3 | 1 | 642 | 2.28 | 58 |
+
+The commits' p99 in milliseconds, by the second after the fault from which they were due. The node returns at 30.
+
+| | -7 | 0 | 3 | 8 | 13 | 18 | 23 | 28 | 33 | Worst later |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `a6618de`, kill | 1,310 | 4,620 | 3,811 | 2,269 | 1,711 | 1,326 | 1,214 | 1,337 | 1,674 | 1,793 |
+| `477bf1c`, kill | 832 | 1,906 | 1,624 | 1,125 | 1,052 | 1,288 | 1,205 | 1,040 | 810 | 880 |
+| 6335daf, kill | 1,443 | 4,817 | 9,126 | 18,776 | 29,229 | Never | Never | Never | Never | Never |
+| `477bf1c`, freeze | 1,030 | 6,476 | 1,268 | 1,080 | 996 | 926 | 1,133 | 1,846 | 1,101 | 1,194 |
+
+**Two nodes now carry the peak and drain its backlog, and the target is still missed.** The first and third rows lost about as much CPU to their hosts
+and began with about the same p99, so they are the fairest pair. In the third the generator reached its limit in flight.
+
+## What misses
+
+- **A few give up,** with or without a fault. In the new builds each was a stock row delta, which Iceberg ended with "is not an ancestor of". It says that when the
+  starting snapshot has expired, which takes 10 s here. We think that these are strict writers on the busiest ordinary tables, whose retry reads storage for each
+  snapshot since its base and so never catches up. We did not keep the events, and have not confirmed it.
+- **After a kill,** the first 3 s are within 2 s, but the windows from 3 and 18 s are over 1.5 times the p99 before.
+- **After a freeze,** the first 3 s have a p99 of 6.5 s. That is about the workers' timeout of 5 s and one more commit, so we take it for requests that had been sent to
+  the frozen node. Only a client or a balancer can resend those sooner. The window of its return is also over the limit, and six operations of Iceberg's unaided clients failed.
+- **With no fault,** all appends together had a p99 of 585 and 717 ms. We did not run the peak without a fault, and so have no clean figure for the worst groups' 425 and 760.
+- **CPU** is 0.87 of 6335daf's in the one pair, not half. A backlog makes batches larger, which flatters the old build. [The profile](where-the-cpu-goes.md) is flat.
+
+## Wrong guesses
+
+We expected that only a much cheaper commit would let two nodes carry the peak. The commit is hardly cheaper in CPU, and they do. The nodes now send each other 23 MB a second where they sent 167,
+and these machines pay for their network with cores that the nodes' figures leave out. The admission rule, the election timeout and the compiler's options changed too.
+We did not run them apart, so we cannot say what each gains. `a6618de` already had the standby, and nothing here tells whether it helps.
+
+Young collections took 32 to 43 ms on average, about every 1.5 s. A commit passes two or three nodes, so they are in its p99.
