@@ -12,8 +12,10 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A transaction that compacts what its first step added states that step's sequence number, even in a retry. If a rival takes
@@ -45,6 +47,22 @@ class SelfCompactionTest {
     @CsvSource({"2, true", "3, true", "2, false"})
     void anUpsertsDeletesNeverReachItsOwnCompactedRows(int format, boolean overtaken) {
         Transaction transaction = begin(format, false);
+        DataFile compacted = upsertAndCompact(transaction, format);
+
+        assertLandsUnless(overtaken, transaction, compacted, 0);
+    }
+
+    @Test
+    @ExpectedToFail("The catalog refuses it, where it would have to renumber the files that the compaction states")
+    void anOvertakenTransactionThatCompactsItsOwnUpsertLands() {
+        Transaction transaction = begin(2, false);
+        DataFile compacted = upsertAndCompact(transaction, 2);
+        catalog.append("t");
+
+        assertLandsUnless(false, transaction, compacted, 0);
+    }
+
+    private DataFile upsertAndCompact(Transaction transaction, int format) {
         transaction
                 .newRowDelta()
                 .addRows(rows)
@@ -52,8 +70,7 @@ class SelfCompactionTest {
                 .commit();
         Plan compaction = Plan.of(catalog, format, "main", rows, List.of());
         EngineStatement.COMPACTION.on(transaction.table(), compaction).commit();
-
-        assertLandsUnless(overtaken, transaction, compaction.rows(), 0);
+        return compaction.rows();
     }
 
     private Transaction begin(int format, boolean overAppends) {
