@@ -14,7 +14,10 @@ import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -144,10 +147,21 @@ final class TakeoverFence {
         clock.sleep(replacing ? READS_LAST : CHANGES_LAST);
     }
 
-    /** Halts one other cluster for good, and returns once it can confirm no further change. */
+    /** Halts another cluster and its successors for good, and returns once none can confirm a further change. */
     void replace(String other) {
-        storage.locations()
-                .forEach(location -> location.write(REPLACED + other, Longs.toByteArray(cluster.getAsLong())));
+        SequencedSet<String> succession = new LinkedHashSet<>();
+        String latest = other;
+        while (succession.add(latest)) {
+            OptionalLong successor = storage.readNumber(REPLACED + latest);
+            if (successor.isPresent()) {
+                latest = DataDirectory.name(successor.getAsLong());
+            }
+        }
+        // The newest goes first, since each write erases the link by which another try would find the next cluster.
+        for (String each : succession.reversed()) {
+            storage.locations()
+                    .forEach(location -> location.write(REPLACED + each, Longs.toByteArray(cluster.getAsLong())));
+        }
         clock.sleep(CHANGES_LAST);
     }
 

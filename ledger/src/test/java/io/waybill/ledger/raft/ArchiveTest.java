@@ -84,6 +84,22 @@ class ArchiveTest {
     }
 
     @Test
+    void goingBackBeforeAnEarlierRestoreFencesTheClusterThatCameOfIt() {
+        TestCluster first = cluster(1).startAll();
+        writeAndArchive(first, "n1", "first");
+        String id = names("clusters/").getFirst().substring("clusters/".length());
+        first.crash("n1");
+        TestCluster second = successorOf(first);
+        restore(second, null, null, Fencing.IF_STOPPED);
+        second.startAll().write("n1", "second");
+
+        restore(successorOf(first), id, null, Fencing.EVEN_IF_RUNNING);
+
+        assertThat(first.marks.list("replaced/")).hasSize(2);
+        await().untilAsserted(() -> assertThat(second.halts.get("n1")).contains("has replaced this one"));
+    }
+
+    @Test
     void theLogHasNoGapAfterAnOutageALeadersDeathAndCheckpointsOfTheNodes() throws InterruptedException {
         TestCluster old = cluster(3);
         old.tuning = config -> config.archive(settings).checkpointBytes(10_000);
@@ -294,6 +310,7 @@ class ArchiveTest {
         next.tuning = config -> new RaftConfig(config.self(), config.founders(), config.directory(), old.marks)
                 .clock(config.clock())
                 .patience(config.patience())
+                .onHalt(config.onHalt())
                 .archive(settings);
         return next;
     }
