@@ -11,6 +11,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.validity.Texts;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
@@ -80,9 +81,21 @@ public final class Names {
     }
 
     public static TableIdentifier read(Unpacker in) {
+        return TableIdentifier.of(readNamespace(in), in.text());
+    }
+
+    /** The name of the table or view whose row has this key, unless it is another kind of row. */
+    static Optional<TableIdentifier> ofKey(byte[] key) {
+        Unpacker in = new Unpacker(key);
+        return in.tag() == 'n'
+                ? Optional.of(TableIdentifier.of(readNamespace(in), new String(in.rest(), UTF_8)))
+                : Optional.empty();
+    }
+
+    private static Namespace readNamespace(Unpacker in) {
         String[] levels = new String[in.count()];
         Arrays.setAll(levels, _ -> in.text());
-        return TableIdentifier.of(Namespace.of(levels), in.text());
+        return Namespace.of(levels);
     }
 
     static Namespace parentOf(Namespace namespace) {
