@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.catalog.names.Names;
@@ -11,7 +12,6 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a grant on a table opens after an admin has put another table inside it. */
 class TableDirectoriesTest {
@@ -31,18 +31,28 @@ class TableDirectoriesTest {
     }
 
     @Test
-    @ExpectedToFail("Only a neighbour's present directories count, and not those in which it left its files")
     void aTableGetsNoAccessToTheFilesThatAnInnerTableLeftWhenItMoved() {
         inner.updateLocation().setLocation(catalog.warehouse + "/elsewhere").commit();
 
         assertOuterIsWithheld();
     }
 
+    @Test
+    void aTableGetsItsAccessBackOnceTheInnerTableIsDropped() {
+        catalog.send(Operation.DROP_TABLE, "inner", "");
+
+        assertThat(directoriesOfOuter().own()).containsExactly(outer.location());
+    }
+
     private void assertOuterIsWithheld() {
+        assertThatThrownBy(this::directoriesOfOuter).hasMessageContaining("another table shares");
+    }
+
+    private TableDirectories directoriesOfOuter() {
         Rows rows = catalog.ledger.rows();
         long id = Names.tableId(rows.get(Names.key(TableIdentifier.of(TestCatalog.NAMESPACE, "outer"))));
         TableDirectories.Bounds bounds = new TableDirectories.Bounds(List.of(catalog.warehouse), List.of());
 
-        assertThatThrownBy(() -> TableDirectories.of(rows, id, bounds)).hasMessageContaining("another table shares");
+        return TableDirectories.of(rows, id, bounds);
     }
 }

@@ -8,7 +8,6 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -101,13 +100,19 @@ public record TableDirectories(List<String> own, List<String> former) {
         if (inside.size() > MAX_NEIGHBOURS
                 || inside.stream()
                         .filter(id -> id != tableId && !Dropped.isDropped(rows, id))
-                        .map(id -> Definition.placement(rows, id))
-                        .filter(Objects::nonNull)
-                        .filter(other -> !other.uuid().equals(uuid))
-                        .flatMap(other -> other.territory().directories().stream())
+                        .flatMap(id -> directoriesUnlessCopy(rows, id, uuid))
                         .anyMatch(theirs -> overlap(Homes.canonical(theirs), directory))) {
             throw withheld("another table shares " + directory);
         }
+    }
+
+    /** Where a neighbour has files, which includes those that it left behind when it moved. */
+    private static Stream<String> directoriesUnlessCopy(Rows rows, long neighbour, String uuid) {
+        Definition.Placement placement = Definition.placement(rows, neighbour);
+        return placement == null || placement.uuid().equals(uuid)
+                ? Stream.empty()
+                : Stream.concat(
+                        placement.territory().directories().stream(), Footprint.directories(rows, neighbour).stream());
     }
 
     private static List<String> outermost(List<String> directories) {

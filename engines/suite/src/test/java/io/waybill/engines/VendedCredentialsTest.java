@@ -22,10 +22,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.exceptions.BadRequestException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.SerializationUtil;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 class VendedCredentialsTest extends DelegationScenario {
@@ -115,6 +118,21 @@ class VendedCredentialsTest extends DelegationScenario {
                 String text = Files.readString(file, StandardCharsets.ISO_8859_1);
                 assertThat(secrets).as(file.toString()).noneMatch(text::contains);
             }
+        }
+    }
+
+    @Test
+    void aLocationWithAnEmptySegmentIsRefusedForGood() {
+        String odd = Minio.WAREHOUSE + "/" + team + "//t";
+        Table table = admin.createTable(name("t"), SCHEMA);
+
+        for (ThrowingCallable use : List.<ThrowingCallable>of(
+                admin.buildTable(name("new"), SCHEMA).withLocation(odd)::create,
+                admin.buildTable(name("staged"), SCHEMA).withLocation(odd)::createTransaction,
+                table.updateLocation().setLocation(odd)::commit)) {
+            assertThatThrownBy(use)
+                    .isInstanceOf(BadRequestException.class)
+                    .hasMessageContaining("takes no location with //");
         }
     }
 

@@ -18,7 +18,16 @@ public final class StorageException extends RuntimeException {
 
     /** Whether the file is in an archive, where no retry will reach it. The S3 clients share only the error's name. */
     public boolean isArchived() {
+        return names("InvalidObjectState");
+    }
+
+    /** Whether storage can hold no file of that name. */
+    boolean isInvalidName() {
+        return names("InvalidObjectName");
+    }
+
+    private boolean names(String error) {
         return Throwables.getCausalChain(this).stream()
-                .anyMatch(it -> it.toString().contains("InvalidObjectState"));
+                .anyMatch(it -> it.toString().contains(error));
     }
 }

@@ -108,6 +108,20 @@ public final class Warehouse {
         requireInside(location);
         requireInside(location + "/" + ROOM_FOR_FILE_NAME);
         requireUnambiguous(location);
+        if (Locations.canonical(location).matches("s3://.*//.*")) {
+            requireEmptySegmentsTaken(location);
+        }
+    }
+
+    /** Amazon takes a key with an empty segment and MinIO does not, so only the store can say. */
+    private void requireEmptySegmentsTaken(String directory) {
+        try {
+            var _ = readIfPresent(LocationUtil.stripTrailingSlash(directory) + "/" + ROOM_FOR_FILE_NAME);
+        } catch (StorageException e) {
+            throw e.isInvalidName()
+                    ? Refusal.badRequest("This storage takes no location with //, such as " + directory)
+                    : e;
+        }
     }
 
     /** Iceberg's libraries cut a location at these characters, and would read another file than the one that was checked. */
