@@ -219,13 +219,19 @@ class BrokenSnapshotsTest extends OnOneTable {
 
     @ParameterizedTest
     @ValueSource(strings = {"register", "undrop"})
-    void theListsOfALongHistoryOfAppendsAreNotRead(String how) {
+    void ofALongHistoryOfAppendsOnlyTheListsBeforeMergesAndOneIn256AreRead(String how) {
         for (int i = 0; i < 1001; i++) {
             assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status())
                     .isEqualTo(200);
         }
         List<Snapshot> history = catalog.load(NAME.name()).snapshots();
-        history.subList(8, 1000).forEach(it -> catalog.unopenable.put(it.manifestListLocation(), "It was opened"));
+        int[] manifests = history.stream()
+                .mapToInt(it -> it.allManifests(catalog.io).size())
+                .toArray();
+        IntStream.range(1, 1000)
+                .filter(i -> i % 256 != 0 && manifests[i + 1] > manifests[i])
+                .forEach(i -> catalog.unopenable.put(history.get(i).manifestListLocation(), "It was opened"));
+        assertThat(catalog.unopenable).hasSizeGreaterThan(950);
 
         bringBack(how);
 

@@ -1,7 +1,5 @@
 package io.waybill.tables.cleanup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import io.waybill.tables.Refusal;
@@ -14,20 +12,15 @@ import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,26 +72,35 @@ public final class TableSearch {
     }
 
     /**
-     * The ids of snapshots that lack a file. It looks for every list, but reads only those that may name a file which no
-     * child does, and the oldest. So where a snapshot and its children lack the same file, it may name only the last.
+     * The ids of snapshots that lack a file. It looks for every list, but reads only enough of them to meet every manifest
+     * and live file once. If one of those is gone, it reads all of them, to learn which snapshots name it.
      *
      * @param snapshots all of the table's, oldest first
      */
     public Set<Long> brokenAmong(Stream<SnapshotInfo> snapshots) {
         inHistory = true;
         Set<Long> broken = new HashSet<>();
-        AtomicBoolean metWholeOne = new AtomicBoolean();
         Iterators.partition(snapshots.iterator(), SNAPSHOTS_AT_ONCE).forEachRemaining(some -> {
             lookFor(Lists.transform(some, SnapshotInfo::manifestList)).forEach(list -> lacks.put(list, list));
             List<SnapshotInfo> listed =
                     some.stream().filter(it -> !isBroken(it)).toList();
-            lists.forEachBatch(withFilesOfTheirOwn(listed), this::search);
-            // The catalog's expiry leaves a writer's list and deletes a manifest in it, always from the oldest on.
-            lists.forEachBatch(
-                    listed.stream().takeWhile(_ -> !metWholeOne.get()).iterator(), batch -> {
-                        search(batch);
-                        metWholeOne.set(!isBroken(batch.getLast().snapshot()));
-                    });
+            ListCover cover = new ListCover(listed);
+            lists.forEachBatch(cover.withFilesOfTheirOwn(), batch -> {
+                search(batch);
+                cover.learn(batch);
+            });
+            while (cover.hasMore()) {
+                lists.forEachBatch(cover.withManifestsOfTheirOwn(), batch -> {
+                    lookForManifests(batch.stream()
+                            .flatMap(it -> it.manifests().stream())
+                            .toList());
+                    blameLists(batch);
+                    cover.learn(batch);
+                });
+            }
+            if (listed.stream().anyMatch(this::isBroken)) {
+                lists.forEachBatch(listed.iterator(), this::search);
+            }
             some.stream().filter(this::isBroken).forEach(snapshot -> broken.add(snapshot.id()));
             some.forEach(snapshot -> lacks.remove(snapshot.manifestList()));
         });
@@ -107,41 +109,6 @@ public final class TableSearch {
 
     private boolean isBroken(SnapshotInfo snapshot) {
         return lacks.containsKey(snapshot.manifestList());
-    }
-
-    /** Those without a child, and those from which a child may have removed a file. */
-    private static Iterator<SnapshotInfo> withFilesOfTheirOwn(List<SnapshotInfo> snapshots) {
-        Map<Long, SnapshotInfo> byId = new HashMap<>();
-        Map<Long, Boolean> keptByAll = new HashMap<>();
-        for (SnapshotInfo child : snapshots) {
-            SnapshotInfo parent = byId.get(child.parentId());
-            if (parent != null) {
-                keptByAll.merge(parent.id(), keepsAllFiles(parent, child), Boolean::logicalAnd);
-            }
-            byId.put(child.id(), child);
-        }
-        return snapshots.stream()
-                .filter(it -> !keptByAll.getOrDefault(it.id(), false))
-                .iterator();
-    }
-
-    /** A summary's counts are optional, so a snapshot that lacks them may have removed files. */
-    private static boolean keepsAllFiles(SnapshotInfo parent, SnapshotInfo child) {
-        return child.is(DataOperations.APPEND)
-                || (!child.is(DataOperations.REPLACE)
-                        && addsUp(
-                                parent, child, SnapshotSummary.TOTAL_DATA_FILES_PROP, SnapshotSummary.ADDED_FILES_PROP)
-                        && addsUp(
-                                parent,
-                                child,
-                                SnapshotSummary.TOTAL_DELETE_FILES_PROP,
-                                SnapshotSummary.ADDED_DELETE_FILES_PROP));
-    }
-
-    private static boolean addsUp(SnapshotInfo parent, SnapshotInfo child, String total, String added) {
-        Long before = parent.count(total);
-        return before != null
-                && Objects.equals(child.count(total), before + requireNonNullElse(child.count(added), 0L));
     }
 
     private void readList(SnapshotInfo snapshot, Consumer<Manifest> manifests) {
@@ -170,6 +137,10 @@ public final class TableSearch {
         }
         searchManifests(some);
         searched.addAll(fresh);
+        blameLists(batch);
+    }
+
+    private void blameLists(List<ManifestLists.Read> batch) {
         batch.forEach(list -> list.manifests().stream()
                 .map(manifest -> lacks.get(manifest.path()))
                 .filter(Objects::nonNull)
@@ -186,7 +157,7 @@ public final class TableSearch {
 
     private void searchManifests(List<Manifest> manifests) {
         if (!warehouse.checksDataFiles()) {
-            lookFor(Lists.transform(manifests, Manifest::path)).forEach(path -> lacks.put(path, path));
+            lookForManifests(manifests);
             return;
         }
         List<List<String>> files = warehouse.parallel().map(manifests, this::liveFilesOf);
@@ -200,6 +171,10 @@ public final class TableSearch {
             String path = manifests.get(i).path();
             files.get(i).stream().filter(missing::contains).findFirst().ifPresent(file -> lacks.put(path, file));
         }
+    }
+
+    private void lookForManifests(List<Manifest> manifests) {
+        lookFor(Lists.transform(manifests, Manifest::path)).forEach(path -> lacks.put(path, path));
     }
 
     private List<String> liveFilesOf(Manifest manifest) {
