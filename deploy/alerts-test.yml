@@ -53,3 +53,27 @@ tests:
       - expr: count(ALERTS{alertname="WaybillNoLeader", alertstate="firing"})
         eval_time: 2m
         exp_samples: [{value: 1}]
+
+  - name: A table that fills its metadata file in ten hours is reported with seven left, and again with over three
+    interval: 1m
+    input_series:
+      - {series: 'waybill_ready{job="waybill", instance="a"}', values: 1x400}
+      - {series: 'waybill_health_worst_score{job="waybill", instance="a", finding="metadata-limit"}', values: 0x149 1+0.00667x250}
+      - {series: 'waybill_ready{job="waybill", instance="b"}', values: 1x400}
+      - {series: 'waybill_health_worst_score{job="waybill", instance="b", finding="metadata-limit"}', values: NaN}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"WaybillMetadata.*", alertstate="firing"})', eval_time: 2h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname=~"WaybillMetadataGrowing", alertstate="firing"})', eval_time: 3h, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname=~"WaybillMetadataNearLimit", alertstate="firing"})', eval_time: 5h, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname=~"WaybillMetadataNearLimit", alertstate="firing"})', eval_time: 6h5m, exp_samples: [{value: 1}]}
+
+  - name: Tables that nobody tends raise alerts, unless the node that says so is out of date
+    interval: 1m
+    input_series:
+      - {series: 'waybill_ready{job="waybill", instance="a"}', values: 1x70 0x20}
+      - {series: 'waybill_health_worst_score{job="waybill", instance="a", finding="small-files"}', values: 1200x90}
+      - {series: 'waybill_health_worst_score{job="waybill", instance="a", finding="delete-files"}', values: 30x90}
+      - {series: 'waybill_health_tables{job="waybill", instance="a", finding="stranded-files"}', values: 2x90}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"WaybillCompactionBehind|WaybillFilesStranded", alertstate="firing"})', eval_time: 65m, exp_samples: [{value: 2}]}
+      - {expr: 'count(ALERTS{alertname=~"WaybillCompactionBehind|WaybillFilesStranded", alertstate="firing"})', eval_time: 80m, exp_samples: []}

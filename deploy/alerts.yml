@@ -95,3 +95,31 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has under 15% of its disk left. A node halts when its disk is full."
+
+      # This finding's score is 1 at a quarter of the limit, and 4 at the limit.
+      - alert: WaybillMetadataGrowing
+        expr: max by (job) (waybill_health_worst_score{finding="metadata-limit"} and ignoring (finding) waybill_ready == 1) >= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A table's metadata file has passed a quarter of its limit. `waybill table health` names the table and the remedy.
+
+      - alert: WaybillMetadataNearLimit
+        expr: max by (job) (waybill_health_worst_score{finding="metadata-limit"} and ignoring (finding) waybill_ready == 1) >= 2.4
+        labels: {severity: critical}
+        annotations:
+          summary: A table's metadata file has passed 60% of the limit, at which stock clients lose the table. Run `waybill table health`.
+
+      - alert: WaybillCompactionBehind
+        expr: max by (job, finding) (waybill_health_worst_score{finding=~"small-files|delete-files|manifests"} and ignoring (finding) waybill_ready == 1) >= 1000
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "A table has 1,000 times the threshold for {{ $labels.finding }}. Run the compaction job, or give it a larger budget."
+
+      - alert: WaybillFilesStranded
+        expr: max by (job) (waybill_health_tables{finding="stranded-files"} and ignoring (finding) waybill_ready == 1) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Expiry leaves removed data files in storage, erased rows too. `waybill table health --finding stranded-files` names the tables.

@@ -244,6 +244,29 @@ paths:
         '400': { $ref: '#/components/responses/Refused' }
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/table-health:
+    get:
+      operationId: rankTables
+      summary: The tables that need upkeep, worst first
+      description: |
+        It covers the tables that the caller may read, and includes every commit that was acknowledged before the call.
+        A namespace that does not exist has no tables. Each call ranks anew, so a table may move between pages.
+      parameters:
+        - { name: namespace, in: query, description: 'Only tables in or below it. Levels are separated by `%1F`.', schema: { type: string } }
+        - name: finding
+          in: query
+          description: Lists only the tables that have one of these. The totals stay the same.
+          explode: false
+          schema: { type: array, items: { $ref: '#/components/schemas/Finding' } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+      responses:
+        '200':
+          description: The totals, and one page of the ranking.
+          content:
+            application/json:
+              schema: { $ref: '#/components/schemas/Health' }
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -455,6 +478,40 @@ components:
           type: object
           description: The length of each of those lists in this version, and of `schemas`.
           additionalProperties: { type: integer }
+
+    Finding:
+      type: string
+      enum: [metadata-limit, small-files, delete-files, manifests, history, stranded-files, unknown]
+
+    Health:
+      type: object
+      required: [tables, findings, ranking]
+      properties:
+        tables: { type: integer, description: 'How many were looked at, healthy ones too.' }
+        findings: { type: object, description: How many tables have each finding., additionalProperties: { type: integer } }
+        ranking:
+          type: array
+          items:
+            type: object
+            description: A count is null if the summary of the table's current snapshot lacks it.
+            properties:
+              namespace: { type: array, items: { type: string } }
+              name: { type: string }
+              score: { type: number, description: The highest of its findings' scores. }
+              data-files: { type: [integer, 'null'] }
+              delete-files: { type: [integer, 'null'] }
+              bytes: { type: [integer, 'null'] }
+              manifests: { type: [integer, 'null'] }
+              snapshots: { type: integer }
+              findings:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    finding: { $ref: '#/components/schemas/Finding' }
+                    score: { type: number, description: How many times its threshold the table has reached. }
+                    detail: { type: string }
+                    remedy: { type: string }
 
     Nodes:
       type: object

@@ -12,6 +12,7 @@ import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
@@ -21,6 +22,7 @@ import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.archive.RestoreRequest;
 import io.waybill.server.api.ClusterApi;
+import io.waybill.server.api.HealthApi;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.api.Service;
 import io.waybill.server.console.Console;
@@ -31,6 +33,7 @@ import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
 import io.waybill.server.metrics.Gauges;
+import io.waybill.server.metrics.HealthGauges;
 import io.waybill.server.metrics.Metrics;
 import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
@@ -85,6 +88,8 @@ public final class Node implements AutoCloseable {
     private final Admission admission;
     private final Router router;
     private final Catalog catalog;
+    private final HealthScan health;
+    private final HealthGauges healthGauges;
     private final Metrics metrics = new Metrics();
     private final CarrierWatchdog carriers = new CarrierWatchdog(Node::halt);
     private final Listener listener;
@@ -137,6 +142,9 @@ public final class Node implements AutoCloseable {
                 limits.buffers(),
                 new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
+        health = new HealthScan(ledger, Platform.system(this::commitDelay));
+        healthGauges = new HealthGauges(health);
+        metrics.watch(healthGauges);
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(routes, cluster.inFrontOf(access.gate()), limits);
@@ -229,6 +237,7 @@ public final class Node implements AutoCloseable {
                         metrics,
                         raft.messenger())
                 .route());
+        all.add(new HealthApi(health, access::readableBy).route());
         all.addAll(Console.routes());
         all.add(metrics.route());
         all.replaceAll(route -> audit == null ? access.guard(route) : audit.watch(access::guard, route));
@@ -251,7 +260,9 @@ public final class Node implements AutoCloseable {
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
         Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
-        standBy();
+        // The others are about to hand this node's tables back, so it cannot wait for a pause to pass.
+        repeatFromTheStart(() -> catalog.standBy(liveness::isFirstOrNextOwner));
+        repeatFromTheStart(healthGauges::refresh);
         LOG.info("Node {} listens on {}", config.id(), security.uriOf(config.self()));
     }
 
@@ -269,12 +280,12 @@ public final class Node implements AutoCloseable {
                 }));
     }
 
-    /** The first pass comes as soon as the node serves, since the others are about to hand its tables back. */
-    private void standBy() {
+    /** The first pass comes as soon as the node serves. */
+    private void repeatFromTheStart(Runnable work) {
         RateLimiter passes = RateLimiter.create(1.0 / SWEEP_PAUSE.toSeconds());
         repeat(NEGOTIATION_PAUSE, () -> {
             if (passes.tryAcquire()) {
-                catalog.standBy(liveness::isFirstOrNextOwner);
+                work.run();
             }
         });
     }

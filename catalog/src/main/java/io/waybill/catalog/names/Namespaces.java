@@ -117,7 +117,8 @@ public final class Namespaces {
         forEachBelow(rows, Namespace.empty(), visitor);
     }
 
-    private static void forEachBelow(Rows rows, Namespace parent, Consumer<Namespace> visitor) {
+    /** Visits every namespace below one. */
+    public static void forEachBelow(Rows rows, Namespace parent, Consumer<Namespace> visitor) {
         Packer prefix = Names.childrenOf(parent);
         int start = prefix.pack().length;
         List<String> names = new ArrayList<>();

@@ -39,6 +39,14 @@ class Output {
         print(rows, lines);
     }
 
+    /** Prints a result that people read as a line of totals, and a table if it has rows. */
+    void summary(JsonNode value, String totals, JsonNode rows, String... fields) {
+        report(value, totals);
+        if (!json && !rows.isEmpty()) {
+            table(rows, fields);
+        }
+    }
+
     /** Prints an object, one field a line. */
     void fields(JsonNode object) {
         print(

@@ -1,5 +1,7 @@
 package io.waybill.cli.admin;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -59,6 +61,39 @@ public final class TableCommands {
             row.set("writers", table.path("writers"));
         }
         remote.table(rows, "table", "commits", "conflicts", "replays", "longest-wait-ms");
+    }
+
+    @Command(description = "Rank tables by the upkeep that they need, worst first, and name each remedy.")
+    void health(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = "NAMESPACE", arity = "0..1", defaultValue = "") String namespace,
+            @Option(
+                            names = "--finding",
+                            paramLabel = "NAME,...",
+                            defaultValue = "",
+                            description = "Only tables with one of these.")
+                    String findings,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "TABLES",
+                            defaultValue = "20",
+                            description = "Default: 20. At most 1000.")
+                    int limit) {
+        JsonNode health = remote.client()
+                .get("/v1/table-health?namespace=%s&finding=%s&limit=%s"
+                        .formatted(Names.encodeNamespace(namespace), Names.encode(findings), limit));
+        ArrayNode rows = Output.object().arrayNode();
+        for (JsonNode table : health.path("ranking")) {
+            table.path("findings")
+                    .forEach(finding ->
+                            rows.addObject().put("table", Names.ofTable(table)).setAll((ObjectNode) finding));
+        }
+        String totals = health.path("findings")
+                .propertyStream()
+                .filter(count -> count.getValue().asLong() > 0)
+                .map(count -> " With %s: %s.".formatted(count.getKey(), count.getValue()))
+                .collect(joining("", "Tables: " + health.path("tables") + ".", ""));
+        remote.summary(health, totals, rows, "table", "finding", "score", "detail", "remedy");
     }
 
     @Command(description = "Bring back a table that was dropped in the last 24 hours.")

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Lake;
 import io.waybill.cli.LocalCluster;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
@@ -25,6 +26,7 @@ import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
@@ -122,6 +124,7 @@ class LookingInTest {
             member list --token é                     | ASCII
             table history depot                       | namespace.table
             table history depot.pallets --limit 0     | 1 or more
+            table health --finding gout               | one of metadata-limit
             backup save ../up                         | letters, digits
             import nonsense                           | looks like http://
             """)
@@ -217,6 +220,31 @@ class LookingInTest {
             browser.submit("key", key.toString()).awaitText("committed", snapshot);
             assertThat(browser.errors()).isEmpty();
             browser.submit("key", MARKUP).awaitText("UUIDv7");
+        }
+    }
+
+    @Test
+    void theCliTheConsoleAndTheMetricsReportATableThatNeedsCompacting() throws Exception {
+        catalog.createNamespace(Namespace.of("yard"));
+        Table table = catalog.createTable(TableIdentifier.of("yard", MARKUP + "\033[2J"), SCHEMA);
+        AppendFiles append = table.newAppend();
+        Lake.files(table, 150).forEach(append::appendFile);
+        append.commit();
+
+        assertThat(operator.run("table", "health", "yard").output())
+                .contains("Tables: 1. With small-files: 1.", "yard." + MARKUP, "1.5", "Run the compaction job")
+                .doesNotContain("\033");
+        assertThat(operator.json("table", "health").at("/ranking/0/data-files").asInt())
+                .isEqualTo(150);
+        await().atMost(Duration.ofMinutes(3))
+                .pollInterval(Duration.ofSeconds(1))
+                .untilAsserted(() -> assertThat(scrape(operator.node()))
+                        .contains("waybill_health_tables{finding=\"small-files\"} 1.0")
+                        .contains("waybill_health_worst_score{finding=\"small-files\"} 1.5"));
+        try (Browser browser = new Browser(operator.node())) {
+            browser.follow("Health").awaitText("yard." + MARKUP, "150 data files", "Run the compaction job");
+            browser.follow("delete-files").awaitText("None.");
+            assertThat(browser.errors()).isEmpty();
         }
     }
 

@@ -211,7 +211,7 @@ public final class IcebergApi {
                 call.abandoned());
     }
 
-    private static Namespace namespace(String levels) {
+    static Namespace namespace(String levels) {
         if (levels.indexOf('\0') >= 0) {
             throw new Rejection(Problem.BAD_REQUEST, "A namespace cannot hold the NUL character");
         }

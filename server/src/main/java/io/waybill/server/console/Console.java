@@ -28,6 +28,7 @@ public final class Console {
                 file("page.js", SCRIPT),
                 file("chart.js", SCRIPT),
                 file("overview.js", SCRIPT),
+                file("health.js", SCRIPT),
                 file("tables.js", SCRIPT));
     }
 

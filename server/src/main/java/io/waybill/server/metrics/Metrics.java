@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.waybill.catalog.Operation;
@@ -70,7 +71,7 @@ public final class Metrics implements AutoCloseable {
         var _ = clock.scheduleAtFixedRate(hotTables::endSlice, 1, HotTables.SLICE_SECONDS, SECONDS);
     }
 
-    public void watch(Gauges gauges) {
+    public void watch(MeterBinder gauges) {
         gauges.bindTo(registry);
     }
 

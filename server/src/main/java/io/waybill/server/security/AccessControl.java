@@ -1,5 +1,6 @@
 package io.waybill.server.security;
 
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.server.api.Service;
@@ -8,6 +9,8 @@ import io.waybill.server.http.Route;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** What stands between a caller and the catalog. */
 public interface AccessControl {
@@ -24,6 +27,9 @@ public interface AccessControl {
 
     /** Wraps the catalog on the node that serves a request, where it may block. */
     Function<Request, Reply> atOwner(Function<Request, Reply> catalog);
+
+    /** The tables that a principal may read, by rules that are current. */
+    CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal);
 
     /** Call whenever the node's rows have caught up. The node may serve only while this succeeds. */
     CompletableFuture<Void> agreeWithCluster();

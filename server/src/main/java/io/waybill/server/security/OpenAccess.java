@@ -2,6 +2,7 @@ package io.waybill.server.security;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.Ledger;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Access for everyone, for as long as the cluster has no authentication. */
 public final class OpenAccess implements AccessControl {
@@ -94,6 +97,11 @@ public final class OpenAccess implements AccessControl {
             }
             return catalog.apply(request);
         };
+    }
+
+    @Override
+    public CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
+        return knownOpen().thenApply(_ -> _ -> true);
     }
 
     /** A node that was serving when its peers got a secret keeps voting, so that the cluster stays up meanwhile. */

@@ -8,6 +8,7 @@ import io.waybill.server.security.Grant.Level;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Answers delegation's questions from the node's rules. */
@@ -28,6 +29,11 @@ record TableGrants(RuleBook rules) implements Grants {
     @Override
     public CompletableFuture<?> confirm(Principal principal, TableIdentifier table, boolean writes) {
         return rules.check(current -> current.require(principal, writes ? Level.WRITE : Level.READ, scopeOf(table)));
+    }
+
+    CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
+        return rules.current()
+                .thenApply(current -> table -> current.allows(principal.name(), Level.READ, scopeOf(table)));
     }
 
     private static Scope scopeOf(TableIdentifier table) {

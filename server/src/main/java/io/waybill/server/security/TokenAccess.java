@@ -1,6 +1,7 @@
 package io.waybill.server.security;
 
 import io.waybill.catalog.Operation;
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.Command;
@@ -18,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** Access by bearer tokens and grants. */
@@ -73,6 +76,11 @@ public final class TokenAccess implements AccessControl {
         return request -> request.caller().principal().isAnonymous() && request.operation() != Operation.BORROW
                 ? Reply.error(Problem.UNAVAILABLE, OpenAccess.LACKS_SECRET)
                 : catalog.apply(request);
+    }
+
+    @Override
+    public CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
+        return new TableGrants(rules).readableBy(principal);
     }
 
     /** Records that the cluster has authentication, so that no node can serve it without. */

@@ -1,9 +1,10 @@
 // Shows the view that the address names.
+import { health } from "./health.js";
 import { overview } from "./overview.js";
 import { card, code, facts, get, pill, Problem, segment, time } from "./page.js";
 import { table, tables } from "./tables.js";
 
-const VIEWS = new Map(Object.entries({ overview, tables, table, key }));
+const VIEWS = new Map(Object.entries({ overview, tables, table, health, key }));
 const OUTCOMES = {
   committed: ["good", "It took effect, once. A retry gets the same answer."],
   refused: ["warn", "It did not take effect, and never will under this key."],

@@ -1,8 +1,11 @@
 package io.waybill.tables.state;
 
+import com.google.common.primitives.Bytes;
+import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.gzip.Segment;
+import java.util.List;
 import java.util.function.Function;
 
 /** How much history fits in a metadata file, and so in a standard reply. */
@@ -11,6 +14,12 @@ final class FileLimit {
 
     /** Storage takes 256 MiB. The rest is for the fields that are not counted. */
     private static final long MAX_BYTES = 240L << 20;
+
+    /** A history with less text than this is far from the limit, and not worth a sample. */
+    private static final long MIN_SAMPLED_BYTES = 2 << 20;
+
+    private static final int SAMPLE_BYTES = 32 << 10;
+    private static final int SAMPLED_VERSIONS = 64;
 
     private FileLimit() {}
 
@@ -28,6 +37,35 @@ final class FileLimit {
             bytes += lists.apply(kind).bytes(compressed);
         }
         return bytes <= MAX_BYTES;
+    }
+
+    /** Roughly how much of the limit a table's history takes, from a sample of each list. It is 0 for a short history. */
+    static double estimatedShare(Rows rows, long tableId, Head head, boolean compressed, int bytesOfOneSnapshot) {
+        long snapshots = head.sizes()[ListKind.SNAPSHOTS.ordinal()];
+        if (snapshots * Math.max(1024, bytesOfOneSnapshot) < MIN_SAMPLED_BYTES) {
+            return 0;
+        }
+        long recent = Entry.firstOrdinalOf(Math.max(0, head.version() - SAMPLED_VERSIONS));
+        double bytes = 0;
+        for (ListKind kind : ListKind.values()) {
+            long first = head.firstOrdinals()[kind.ordinal()];
+            // Writers change, so the list is taken to be like the heavier of its two ends.
+            double perEntry = Math.max(
+                    bytesPerEntry(kind.page(rows, tableId, first, Long.MAX_VALUE, SAMPLE_BYTES), compressed),
+                    bytesPerEntry(
+                            kind.page(rows, tableId, Math.max(first, recent), Long.MAX_VALUE, SAMPLE_BYTES),
+                            compressed));
+            bytes += perEntry * head.sizes()[kind.ordinal()];
+        }
+        return Math.max(bytes / MAX_BYTES, (double) snapshots / MAX_SNAPSHOTS);
+    }
+
+    private static double bytesPerEntry(List<Entry> sample, boolean compressed) {
+        if (sample.isEmpty()) {
+            return 0;
+        }
+        byte[] text = Bytes.concat(sample.stream().map(Entry::json).toArray(byte[][]::new));
+        return (double) (compressed ? Segment.compressed(text).size() : text.length) / sample.size();
     }
 
     static Refusal exceeded() {

@@ -1,0 +1,118 @@
+package io.waybill.catalog.health;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
+import io.waybill.catalog.Platform;
+import io.waybill.catalog.names.Inherited;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.Head;
+import io.waybill.tables.state.TableCounts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks tables from one node's own rows, for a request or for the metrics. It asks no owner, reads no storage and
+ * leaves the commits' caches alone, and a commit does nothing for it. A ranking includes every commit that was
+ * acknowledged before it began.
+ */
+public final class HealthScan {
+    /** A view of the ledger holds memory and delays an install, so none lasts for more than milliseconds. */
+    private static final int TABLES_PER_VIEW = 500;
+
+    private static final int THREADS_PER_REQUEST = 4;
+
+    private final Ledger ledger;
+    private final Platform platform;
+
+    /** Each table's counts as last read, which hold for as long as its version is the same. */
+    private final Map<TableIdentifier, TableCounts> known = new ConcurrentHashMap<>();
+
+    private record Listed(TableIdentifier name, long id, Map<String, String> inherited) {}
+
+    public HealthScan(Ledger ledger, Platform platform) {
+        this.ledger = ledger;
+        this.platform = platform;
+    }
+
+    /** Ranks the wanted tables in a namespace and below it. The empty namespace stands for the catalog. */
+    public Ranking rank(Namespace namespace, Predicate<TableIdentifier> wanted) {
+        return judge(list(namespace, wanted), THREADS_PER_REQUEST, () -> {});
+    }
+
+    /** Ranks all tables on the calling thread, giving way to commits, and forgets those that have gone. */
+    public Ranking rankInBackground() {
+        List<Listed> tables = list(Namespace.empty(), _ -> true);
+        known.keySet().retainAll(tables.stream().map(Listed::name).collect(Collectors.toSet()));
+        return judge(tables, 1, platform::giveWay);
+    }
+
+    private List<Listed> list(Namespace top, Predicate<TableIdentifier> wanted) {
+        Parallel.await(ledger.sync());
+        List<Listed> tables = new ArrayList<>();
+        return ledger.read(rows -> {
+            Consumer<Namespace> visitor = namespace -> {
+                Inherited above = Inherited.from(rows, namespace);
+                Map<String, String> inherited =
+                        Maps.toMap(TableHealth.INHERITED, name -> Objects.requireNonNullElse(above.get(name), ""));
+                Names.forEachTable(rows, namespace, (name, id) -> {
+                    if (wanted.test(name)) {
+                        tables.add(new Listed(name, id, inherited));
+                    }
+                });
+            };
+            visitor.accept(top);
+            Namespaces.forEachBelow(rows, top, visitor);
+            return tables;
+        });
+    }
+
+    private Ranking judge(List<Listed> tables, int threads, Runnable beforeView) {
+        List<List<Listed>> shares =
+                Lists.partition(tables, Math.max(TABLES_PER_VIEW, Math.ceilDiv(tables.size(), threads)));
+        List<List<TableHealth>> judged = new Parallel(platform).map(shares, share -> {
+            List<TableHealth> results = new ArrayList<>();
+            for (List<Listed> some : Lists.partition(share, TABLES_PER_VIEW)) {
+                beforeView.run();
+                results.addAll(ledger.read(rows -> some.stream()
+                        .map(table -> healthOf(table, rows))
+                        .filter(Objects::nonNull)
+                        .toList()));
+            }
+            return results;
+        });
+        return new Ranking(judged.stream()
+                .flatMap(List::stream)
+                .sorted(TableHealth.WORST_FIRST)
+                .toList());
+    }
+
+    /** Null if the table has lost its name since it was listed. A grant goes with the name, and covers nothing later. */
+    private @Nullable TableHealth healthOf(Listed table, Rows rows) {
+        Head head = Head.read(rows, table.id);
+        if (head == null) {
+            return null;
+        }
+        TableCounts counts = known.get(table.name);
+        if (counts == null || counts.tableId() != table.id || counts.version() != head.version()) {
+            if (!Objects.equals(Names.tableId(rows.get(Names.key(table.name))), table.id)) {
+                return null;
+            }
+            counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES);
+            known.put(table.name, counts);
+        }
+        return TableHealth.of(table.name, counts, table.inherited);
+    }
+}

@@ -1,0 +1,112 @@
+package io.waybill.catalog.health;
+
+import static io.waybill.protocol.Finding.DELETE_FILES_LEFT;
+import static io.waybill.protocol.Finding.FILES_THRESHOLD;
+import static io.waybill.protocol.Finding.MANIFESTS_THRESHOLD;
+import static io.waybill.protocol.Finding.SMALL_FILES_LEFT;
+import static java.util.Objects.requireNonNullElse;
+import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
+import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT;
+
+import com.google.common.primitives.Longs;
+import io.waybill.protocol.Finding;
+import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.state.TableCounts;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/**
+ * The judgement of one table. It is healthy only if its counts show that, so a missing count is a finding too.
+ *
+ * @param findings each with its score, which is how many times its threshold the table has reached
+ * @param score the highest of those, or 0
+ */
+public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding, Double> findings, double score) {
+    /** A table that is about to be closed to stock clients comes before any that is only slow. */
+    static final Comparator<TableHealth> WORST_FIRST = Comparator.comparing(
+                    (TableHealth table) -> table.findings.containsKey(Finding.METADATA_LIMIT))
+            .thenComparingDouble(TableHealth::score)
+            .reversed();
+
+    private static final String MANAGED = "waybill.managed";
+
+    /** The properties that a judgement rests on, and that a table may take from its namespace. */
+    static final List<String> INHERITED = List.of(Retention.ENABLED, MANAGED);
+
+    /** All that a judgement rests on. */
+    static final List<String> PROPERTIES =
+            List.of(Retention.ENABLED, MANAGED, WRITE_TARGET_FILE_SIZE_BYTES, SMALL_FILES_LEFT, DELETE_FILES_LEFT);
+
+    /** Each load and commit of a stock client then carries about a megabyte. */
+    private static final double SNAPSHOTS_THRESHOLD = 10_000;
+
+    /** A table that grows steadily then has three times as long left as it has taken. */
+    private static final double LIMIT_THRESHOLD = 0.25;
+
+    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited) {
+        Map<Finding, Double> scores = scoresOfFiles(counts);
+        scores.put(Finding.METADATA_LIMIT, counts.limitShare() / LIMIT_THRESHOLD);
+        scores.put(Finding.HISTORY, counts.snapshots() / SNAPSHOTS_THRESHOLD);
+        Predicate<String> isOn =
+                flag -> Boolean.parseBoolean(counts.properties().getOrDefault(flag, inherited.get(flag)));
+        if (!counts.onlyAppends() && isOn.test(Retention.ENABLED) && !isOn.test(MANAGED)) {
+            scores.put(Finding.STRANDED_FILES, 1.0);
+        }
+        scores.values().removeIf(score -> score < 1);
+        return new TableHealth(name, counts, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
+    }
+
+    /** The facts behind one of its findings, in words. */
+    public String describe(Finding finding) {
+        return switch (finding) {
+            case METADATA_LIMIT ->
+                "Its metadata file is at about %.0f%% of the limit, past which stock clients get a 413"
+                        .formatted(100 * counts.limitShare());
+            case SMALL_FILES -> "%,d data files hold %,d bytes".formatted(counts.dataFiles(), counts.bytes());
+            case DELETE_FILES ->
+                "%,d delete files lie over %,d data files".formatted(counts.deleteFiles(), counts.dataFiles());
+            case MANIFESTS -> "A scan plans from %,d manifests".formatted(counts.manifests());
+            case HISTORY -> "A stock client loads %,d snapshots".formatted(counts.snapshots());
+            case STRANDED_FILES ->
+                "Expiry alone deletes no data file that a commit has removed. %,d snapshots have expired"
+                        .formatted(counts.expiredSnapshots());
+            case UNKNOWN -> "The summary of its current snapshot lacks a count of files, bytes or manifests";
+        };
+    }
+
+    private static Map<Finding, Double> scoresOfFiles(TableCounts counts) {
+        Map<Finding, Double> scores = new EnumMap<>(Finding.class);
+        Long data = counts.dataFiles();
+        Long deletes = counts.deleteFiles();
+        Long bytes = counts.bytes();
+        Long manifests = counts.manifests();
+        long files = requireNonNullElse(data, 0L) + requireNonNullElse(deletes, 0L);
+        if (data != null && bytes != null) {
+            long target = number(counts, WRITE_TARGET_FILE_SIZE_BYTES, WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
+            double surplus = (double) Finding.surplusFiles(data, bytes, target);
+            scores.put(Finding.SMALL_FILES, (surplus - number(counts, SMALL_FILES_LEFT, 0)) / FILES_THRESHOLD);
+        }
+        if (deletes != null) {
+            scores.put(
+                    Finding.DELETE_FILES,
+                    (deletes.doubleValue() - number(counts, DELETE_FILES_LEFT, 0)) / FILES_THRESHOLD);
+        }
+        if (manifests != null) {
+            scores.put(Finding.MANIFESTS, (double) Finding.surplusManifests(manifests, files) / MANIFESTS_THRESHOLD);
+        }
+        // Many writers count no manifests, but a few files cannot fill too many of them.
+        if (data == null || deletes == null || bytes == null || (manifests == null && files >= MANIFESTS_THRESHOLD)) {
+            scores.put(Finding.UNKNOWN, 1.0);
+        }
+        return scores;
+    }
+
+    private static long number(TableCounts counts, String property, long fallback) {
+        return requireNonNullElse(Longs.tryParse(counts.properties().getOrDefault(property, "")), fallback);
+    }
+}

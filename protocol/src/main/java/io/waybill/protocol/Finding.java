@@ -1,0 +1,55 @@
+package io.waybill.protocol;
+
+import java.util.Locale;
+
+/** What the catalog can find wrong with a table. The compaction job counts by the same rules, so that its work ends a finding. */
+public enum Finding {
+    METADATA_LIMIT(
+            "Set waybill.history.window=200, or waybill.managed=true and a shorter history.expire.max-snapshot-age-ms"),
+    SMALL_FILES("Run the compaction job"),
+    DELETE_FILES("Run the compaction job"),
+    MANIFESTS("Run the compaction job"),
+    HISTORY(METADATA_LIMIT.remedy),
+    STRANDED_FILES("Set waybill.managed=true"),
+    UNKNOWN("Run the compaction job, which counts the files itself");
+
+    /** A table property: the {@link #surplusFiles} that the compaction job could not merge, as in many small partitions. */
+    public static final String SMALL_FILES_LEFT = "waybill.compaction.small-files-left";
+
+    /** A table property: the delete files that the compaction job found not worth applying. */
+    public static final String DELETE_FILES_LEFT = "waybill.compaction.delete-files-left";
+
+    /** So many surplus data files, or delete files, are a finding. */
+    public static final int FILES_THRESHOLD = 100;
+
+    /** The catalog's own merges keep a busy table below this many surplus manifests. */
+    public static final int MANIFESTS_THRESHOLD = 200;
+
+    /** A manifest of Iceberg's default size holds at least so many, even of a wide table. */
+    private static final int FILES_PER_MANIFEST = 1000;
+
+    private final String remedy;
+
+    Finding(String remedy) {
+        this.remedy = remedy;
+    }
+
+    public String remedy() {
+        return remedy;
+    }
+
+    /** Its name in replies, metrics and commands. */
+    public String label() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** The data files beyond those that a table would have if each were of its target size. It may be negative. */
+    public static long surplusFiles(long dataFiles, long bytes, long targetFileBytes) {
+        return dataFiles - bytes / Math.max(1, targetFileBytes);
+    }
+
+    /** The manifests beyond those that a table's files need. */
+    public static long surplusManifests(long manifests, long files) {
+        return manifests - files / FILES_PER_MANIFEST;
+    }
+}

@@ -1,0 +1,131 @@
+package io.waybill.server.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Ints;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.Reply;
+import io.waybill.catalog.health.HealthScan;
+import io.waybill.catalog.health.Ranking;
+import io.waybill.catalog.health.TableHealth;
+import io.waybill.protocol.Finding;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Call;
+import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Route;
+import io.waybill.tables.files.Parallel;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * Serves the ranking of tables, on the node that is asked. Neither its names nor its totals cover a table that the
+ * caller may not read. Requests take turns, so that no number of them crowds out commits.
+ */
+public final class HealthApi {
+    private static final int DEFAULT_LIMIT = 100;
+    private static final int MAX_LIMIT = 1000;
+    private static final int MAX_WAIT_SECONDS = 5;
+    private static final Map<String, Finding> FINDINGS = Maps.uniqueIndex(List.of(Finding.values()), Finding::label);
+
+    private final HealthScan scan;
+    private final Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy;
+    private final Semaphore turn = new Semaphore(1, true);
+
+    public HealthApi(HealthScan scan, Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy) {
+        this.scan = scan;
+        this.readableBy = readableBy;
+    }
+
+    public Route route() {
+        return Route.of("GET /v1/table-health", Route.Access.READER, this::answer);
+    }
+
+    private Reply answer(Call call) {
+        Namespace namespace = IcebergApi.namespace(call.query().getOrDefault("namespace", ""));
+        List<Finding> wanted = findings(call);
+        int offset = number(call, "offset", 0, Integer.MAX_VALUE);
+        int limit = number(call, "limit", DEFAULT_LIMIT, MAX_LIMIT);
+        Ranking ranking = rank(namespace, call.principal());
+
+        ObjectNode body = JsonUtil.mapper()
+                .createObjectNode()
+                .put("tables", ranking.tables().size());
+        ObjectNode counts = body.putObject("findings");
+        FINDINGS.forEach((label, finding) -> counts.put(label, ranking.count(finding)));
+        ArrayNode rows = body.putArray("ranking");
+        ranking.tables().stream()
+                .filter(table -> !Collections.disjoint(table.findings().keySet(), wanted))
+                .skip(offset)
+                .limit(limit)
+                .forEach(table -> render(table, rows.addObject()));
+        return Reply.json(body);
+    }
+
+    private Ranking rank(Namespace namespace, Principal caller) {
+        Predicate<TableIdentifier> readable = Parallel.await(readableBy.apply(caller));
+        if (!Uninterruptibles.tryAcquireUninterruptibly(turn, MAX_WAIT_SECONDS, SECONDS)) {
+            throw new Rejection(Problem.OVERLOADED, "This node is busy ranking tables for others. Ask again later");
+        }
+        try {
+            // Grants are looked at again, so that nothing is shown that came after a revocation.
+            return scan.rank(namespace, readable).only(Parallel.await(readableBy.apply(caller)));
+        } finally {
+            turn.release();
+        }
+    }
+
+    private static void render(TableHealth table, ObjectNode row) {
+        Stream.of(table.name().namespace().levels()).forEach(row.putArray("namespace")::add);
+        ArrayNode findings = row.put("name", table.name().name())
+                .put("score", rounded(table.score()))
+                .put("data-files", table.counts().dataFiles())
+                .put("delete-files", table.counts().deleteFiles())
+                .put("bytes", table.counts().bytes())
+                .put("manifests", table.counts().manifests())
+                .put("snapshots", table.counts().snapshots())
+                .putArray("findings");
+        table.findings()
+                .forEach((finding, score) -> findings.addObject()
+                        .put("finding", finding.label())
+                        .put("score", rounded(score))
+                        .put("detail", table.describe(finding))
+                        .put("remedy", finding.remedy()));
+    }
+
+    private static double rounded(double score) {
+        return Math.rint(10 * score) / 10;
+    }
+
+    private static List<Finding> findings(Call call) {
+        String text = call.query().getOrDefault("finding", "");
+        List<String> labels = text.isEmpty()
+                ? List.copyOf(FINDINGS.keySet())
+                : Splitter.on(',').splitToList(text);
+        if (!FINDINGS.keySet().containsAll(labels)) {
+            throw new Rejection(Problem.BAD_REQUEST, "A finding is one of " + String.join(", ", FINDINGS.keySet()));
+        }
+        return labels.stream().distinct().map(FINDINGS::get).toList();
+    }
+
+    private static int number(Call call, String name, int fallback, int max) {
+        Integer number = Ints.tryParse(call.query().getOrDefault(name, Integer.toString(fallback)));
+        if (number == null || number < 0 || number > max) {
+            throw new Rejection(Problem.BAD_REQUEST, name + " is a whole number from 0 to " + max);
+        }
+        return number;
+    }
+}

@@ -1,0 +1,55 @@
+package io.waybill.server.metrics;
+
+import com.google.common.collect.Maps;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.waybill.catalog.health.HealthScan;
+import io.waybill.catalog.health.Ranking;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Finding;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The health of all tables by finding, as of the node's last {@link #refresh}, so that a scrape waits for nothing. Until
+ * the first, the values are NaN, since 0 would say that all is well.
+ */
+public final class HealthGauges implements MeterBinder {
+    private static final Logger LOG = LoggerFactory.getLogger(HealthGauges.class);
+    private static final List<Finding> FINDINGS = List.of(Finding.values());
+
+    private final HealthScan scan;
+    private volatile Map<Finding, Number> tables = Map.of();
+    private volatile Map<Finding, Number> worstScores = Map.of();
+
+    public HealthGauges(HealthScan scan) {
+        this.scan = scan;
+    }
+
+    public void refresh() {
+        try {
+            Ranking ranking = scan.rankInBackground();
+            tables = Maps.toMap(FINDINGS, ranking::count);
+            worstScores = Maps.toMap(FINDINGS, ranking::worstScore);
+        } catch (UnavailableException e) {
+            LOG.debug("The tables' health is left for the next pass", e);
+        }
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        for (Finding finding : FINDINGS) {
+            Gauge.builder("waybill.health.tables", () -> tables.getOrDefault(finding, Double.NaN))
+                    .description("Tables that have this finding")
+                    .tag("finding", finding.label())
+                    .register(registry);
+            Gauge.builder("waybill.health.worst.score", () -> worstScores.getOrDefault(finding, Double.NaN))
+                    .description("How many times this finding's threshold the worst table has reached, or 0")
+                    .tag("finding", finding.label())
+                    .register(registry);
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.waybill.tables.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.apache.iceberg.SnapshotSummary.CREATED_MANIFESTS_COUNT;
+import static org.apache.iceberg.SnapshotSummary.KEPT_MANIFESTS_COUNT;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DATA_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_DELETE_FILES_PROP;
+import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Longs;
+import io.waybill.ledger.Rows;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a few of a table's rows say of its size, at a cost that does not grow with its schemas, files or history. The
+ * counts of files are those in the summary of main's head, and null where that lacks them.
+ *
+ * @param properties the table's own values of those that were asked for
+ * @param onlyAppends whether every snapshot that main has had, expired ones too, is known to be an append
+ * @param limitShare roughly how much of the {@link FileLimit} its metadata file takes
+ */
+public record TableCounts(
+        long tableId,
+        long version,
+        Map<String, String> properties,
+        @Nullable Long dataFiles,
+        @Nullable Long deleteFiles,
+        @Nullable Long bytes,
+        @Nullable Long manifests,
+        long snapshots,
+        long expiredSnapshots,
+        boolean onlyAppends,
+        double limitShare) {
+
+    /** No number or flag is longer, and a node holds these for every table. */
+    private static final int MAX_VALUE_LENGTH = 32;
+
+    /** A writer may put anything in a summary, and sums of smaller counts cannot overflow. */
+    private static final long MAX_COUNT = 1L << 60;
+
+    public static TableCounts read(Rows rows, long tableId, Head head, List<String> wantedProperties) {
+        JsonNode properties = parse(
+                        requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack())))
+                .path("properties");
+        Lineage lineage = new Lineage(tableId, new Overlay(rows, List.of()));
+        Long mainId = lineage.headOf(SnapshotRef.MAIN_BRANCH);
+        Lineage.Landed main = mainId == null ? null : lineage.landed(mainId);
+        byte[] snapshot = main == null ? new byte[0] : snapshotAt(rows, tableId, main.ordinal());
+        Function<String, @Nullable Long> summary =
+                main == null ? _ -> 0L : countsIn(parse(snapshot).path("summary"));
+        Long created = summary.apply(CREATED_MANIFESTS_COUNT);
+        Long kept = summary.apply(KEPT_MANIFESTS_COUNT);
+        long snapshots = head.sizes()[ListKind.SNAPSHOTS.ordinal()];
+        boolean compressed =
+                !properties.path(TableProperties.METADATA_COMPRESSION).asText().equalsIgnoreCase("none");
+        return new TableCounts(
+                tableId,
+                head.version(),
+                select(properties, wantedProperties),
+                summary.apply(TOTAL_DATA_FILES_PROP),
+                summary.apply(TOTAL_DELETE_FILES_PROP),
+                summary.apply(TOTAL_FILE_SIZE_PROP),
+                created == null || kept == null ? null : Long.valueOf(created + kept),
+                snapshots,
+                head.snapshotsAdded() - snapshots,
+                main == null || main.lastNonAppend() == 0,
+                FileLimit.estimatedShare(rows, tableId, head, compressed, snapshot.length));
+    }
+
+    private static byte[] snapshotAt(Rows rows, long tableId, long ordinal) {
+        return Entry.read(ordinal, requireNonNull(rows.get(ListKind.SNAPSHOTS.key(tableId, ordinal))))
+                .json();
+    }
+
+    private static Function<String, @Nullable Long> countsIn(JsonNode summary) {
+        return name -> {
+            Long count = Longs.tryParse(summary.path(name).asText());
+            return count == null || count < 0 || count > MAX_COUNT ? null : count;
+        };
+    }
+
+    private static Map<String, String> select(JsonNode properties, List<String> names) {
+        Map<String, String> selected = new HashMap<>();
+        for (String name : names) {
+            String value = properties.path(name).textValue();
+            if (value != null) {
+                selected.put(name, value.length() > MAX_VALUE_LENGTH ? "" : value);
+            }
+        }
+        return Map.copyOf(selected);
+    }
+
+    private static JsonNode parse(byte[] json) {
+        return JsonUtil.parse(new String(json, UTF_8), node -> node);
+    }
+}
