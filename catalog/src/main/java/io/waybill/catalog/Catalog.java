@@ -328,10 +328,11 @@ public final class Catalog {
             case CREATE_TABLE -> writes.create(request, body.require(), ticket);
             case REGISTER_TABLE -> writes.register(request, body.require(), ticket);
             case UNREGISTER_TABLE -> writes.unregister(request, ticket);
-            case RENAME_TABLE -> transact.apply(rows -> TableNames.rename(rows, body.require(), currentMillis()));
+            case RENAME_TABLE ->
+                transact.apply(rows -> TableNames.rename(rows, body.require(), request.caller(), currentMillis()));
             case DROP_TABLE ->
-                transact.apply(
-                        rows -> TableNames.drop(rows, request.table(), request.flag("purgeRequested"), latestMillis()));
+                transact.apply(rows -> TableNames.drop(
+                        rows, request.table(), request.flag("purgeRequested"), request.caller(), latestMillis()));
             case UNDROP_TABLE ->
                 transact.apply(rows -> TableNames.undrop(
                         rows, request.table(), ledger, new TableSearch(warehouse, checks.deadlineOfRequest())));
@@ -339,8 +340,8 @@ public final class Catalog {
             case CREATE_VIEW -> transact.apply(rows -> views.create(rows, request, body.require()));
             case REGISTER_VIEW -> transact.apply(rows -> views.register(rows, request, body.require()));
             case REPLACE_VIEW -> transact.apply(rows -> views.replace(rows, request, body.require()));
-            case RENAME_VIEW -> transact.apply(rows -> Views.rename(rows, body.require()));
-            case DROP_VIEW -> transact.apply(rows -> Views.drop(rows, request.table()));
+            case RENAME_VIEW -> transact.apply(rows -> Views.rename(rows, body.require(), request.caller()));
+            case DROP_VIEW -> transact.apply(rows -> Views.drop(rows, request.table(), request.caller()));
             case CREATE_NAMESPACE ->
                 transact.apply(rows -> Namespaces.create(rows, body.require(), locations(request)));
             case UPDATE_NAMESPACE ->

@@ -3,6 +3,7 @@ package io.waybill.cli;
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
 import io.waybill.cli.admin.GrantCommands;
+import io.waybill.cli.admin.GroupCommands;
 import io.waybill.cli.admin.ImportCommand;
 import io.waybill.cli.admin.KeyCommand;
 import io.waybill.cli.admin.MemberCommands;
@@ -37,6 +38,7 @@ import picocli.CommandLine.ScopeType;
             PropertiesCommand.class,
             KeyCommand.class,
             PrincipalCommands.class,
+            GroupCommands.class,
             GrantCommands.class,
             BackupCommands.class,
             ImportCommand.class

@@ -29,7 +29,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** Calls the HTTP API of the first node that answers. Whatever goes wrong is a {@link Failure}. */
 public final class NodeClient {
     private static final HttpClient PLAIN = builder().build();
-    private static final Pattern AUTHENTICATION = Pattern.compile("^/v1/(oauth|admin/(principals|grants))");
+    private static final Pattern AUTHENTICATION = Pattern.compile("^/v1/(oauth|admin/(principals|groups|grants))");
 
     private final List<URI> nodes;
     private final Duration timeout;

@@ -51,6 +51,7 @@ enum Option {
     OIDC_AUDIENCE("auth.oidc.audience", ""),
     OIDC_KEYS("auth.oidc.jwks-uri", ""),
     OIDC_CLAIM("auth.oidc.principal-claim", "sub"),
+    OIDC_GROUPS("auth.oidc.groups-claim", "groups"),
     /**
      * Frees engines of bucket keys. It is off because it needs a role or a store that the operator has prepared. Turn it
      * on wherever grants should protect files too. See journal/vended-credentials.md.

@@ -151,6 +151,7 @@ final class SecurityConfig {
                 required(Option.OIDC_ISSUER),
                 required(Option.OIDC_AUDIENCE),
                 config.text(Option.OIDC_CLAIM),
+                config.text(Option.OIDC_GROUPS),
                 keys,
                 System::nanoTime);
     }

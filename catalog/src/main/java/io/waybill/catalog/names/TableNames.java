@@ -1,6 +1,7 @@
 package io.waybill.catalog.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Caller;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
@@ -31,19 +32,20 @@ public final class TableNames {
 
     private TableNames() {}
 
-    public static Outcome rename(Transaction transaction, JsonNode body, long nowMillis) {
+    public static Outcome rename(Transaction transaction, JsonNode body, Caller caller, long nowMillis) {
         TableIdentifier from = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("source", body)));
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
-        long tableId = require(transaction, from);
+        long tableId = require(transaction, from, caller);
         Names.move(transaction, from, to, Names.tableRow(tableId));
         new FormerName(from, nowMillis, tableId).record(transaction);
         new Changed(tableId, to).record(transaction);
         return Outcome.done();
     }
 
-    public static Outcome drop(Transaction transaction, TableIdentifier name, boolean purge, long nowMillis) {
-        new Dropped(name, require(transaction, name), nowMillis, purge).record(transaction);
+    public static Outcome drop(
+            Transaction transaction, TableIdentifier name, boolean purge, Caller caller, long nowMillis) {
+        new Dropped(name, require(transaction, name, caller), nowMillis, purge).record(transaction);
         return Outcome.done();
     }
 
@@ -90,11 +92,12 @@ public final class TableNames {
                         .map(table -> new Undoable(drop, table)));
     }
 
-    private static long require(Transaction transaction, TableIdentifier name) {
+    private static long require(Transaction transaction, TableIdentifier name, Caller caller) {
         Long tableId = Names.tableId(transaction.get(Names.key(name)));
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }
+        Creator.ofTable(tableId).requireIfDemanded(transaction, name, caller);
         return tableId;
     }
 }

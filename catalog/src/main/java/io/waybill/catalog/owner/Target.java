@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Creator;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.FormerName;
@@ -270,6 +271,7 @@ final class Target {
             Footprints.beginIfEmpty(transaction);
             Dropped.recordArrival(transaction, table.definition().metadata().uuid());
             transaction.put(Names.key(name), Names.tableRow(table.id()));
+            Creator.ofTable(table.id()).record(transaction, caller);
             transaction.put(Uuids.key(table.definition().metadata().uuid(), table.id()), Uuids.row(table.id()));
             Homes.unstage(transaction, table.definition().metadata().location());
         }

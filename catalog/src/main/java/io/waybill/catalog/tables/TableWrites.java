@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.google.common.collect.Streams;
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.Clearance;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Decider;
@@ -300,10 +301,16 @@ public final class TableWrites {
         }
         Map<String, TableIdentifier> claimed = new ConcurrentHashMap<>();
         return changes.stream()
-                .map(it -> new TableChange(it.name(), it.naming(), new Confined(it.change(), table -> {
-                    requireUnclaimed(it.name(), table, claimed);
-                    return homeOf(it.name(), table);
-                })))
+                .map(it -> new TableChange(
+                        it.name(),
+                        it.naming(),
+                        new Confined(
+                                it.change(),
+                                table -> {
+                                    requireUnclaimed(it.name(), table, claimed);
+                                    return homeOf(it.name(), table);
+                                },
+                                request.caller().clearance().demands(Clearance.Proviso.ONLY_APPENDS, it.name()))))
                 .toList();
     }
 

@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.catalog.Caller;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Creator;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Names;
@@ -80,6 +82,7 @@ public final class Views {
         String file = newFile(transaction, name, view, request, new Territory(home, Map.of()));
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
+        Creator.ofView(uuid).record(transaction, request.caller());
         return written(view, file, row);
     }
 
@@ -122,16 +125,21 @@ public final class Views {
         return new Outcome.Done(ViewRows.reply(row));
     }
 
-    public static Outcome rename(Transaction transaction, JsonNode body) {
+    public static Outcome rename(Transaction transaction, JsonNode body, Caller caller) {
         TableIdentifier from = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("source", body)));
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
-        Names.move(transaction, from, to, ViewRows.require(transaction.get(Names.key(from)), from));
+        byte[] row = ViewRows.require(transaction.get(Names.key(from)), from);
+        Creator.ofView(ViewRows.metadata(row).uuid()).requireIfDemanded(transaction, from, caller);
+        Names.move(transaction, from, to, row);
         return Outcome.done();
     }
 
-    public static Outcome drop(Transaction transaction, TableIdentifier name) {
-        var _ = ViewRows.require(transaction.get(Names.key(name)), name);
+    public static Outcome drop(Transaction transaction, TableIdentifier name, Caller caller) {
+        byte[] row = ViewRows.require(transaction.get(Names.key(name)), name);
+        Creator creator = Creator.ofView(ViewRows.metadata(row).uuid());
+        creator.requireIfDemanded(transaction, name, caller);
+        creator.forget(transaction);
         transaction.delete(Names.key(name));
         return Outcome.done();
     }

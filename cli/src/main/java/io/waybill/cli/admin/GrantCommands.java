@@ -1,6 +1,5 @@
 package io.waybill.cli.admin;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import java.util.HashMap;
 import java.util.List;
@@ -12,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "grant", description = "List or change what principals may do.")
+@Command(name = "grant", description = "List or change what principals and groups may do.")
 public final class GrantCommands {
     private static final String GRANTS = "/v1/admin/grants";
 
@@ -44,23 +43,25 @@ public final class GrantCommands {
     @Command(description = "List your grants, and those that you administer.")
     void list(@Mixin Remote remote) {
         ArrayNode rows = Output.object().arrayNode();
-        for (JsonNode grant : remote.client().get(GRANTS).path("grants")) {
-            rows.addObject()
-                    .put("principal", grant.path("principal").asText())
-                    .put("level", grant.path("level").asText())
-                    .put(
-                            "namespace",
-                            grant.path("namespace").isEmpty() ? null : Names.ofNamespace(grant.path("namespace")))
-                    .put("table", grant.path("table").textValue());
-        }
+        TableCommands.forEachListed(
+                remote.client(),
+                GRANTS + "?",
+                "grants",
+                grant -> rows.addObject()
+                        .put("principal", grant.path("principal").asText())
+                        .put("level", grant.path("level").asText())
+                        .put(
+                                "namespace",
+                                grant.path("namespace").isEmpty() ? null : Names.ofNamespace(grant.path("namespace")))
+                        .put("table", grant.path("table").textValue()));
         remote.table(rows, "principal", "level", "namespace", "table");
     }
 
-    @Command(description = "Set a principal's level on the catalog, a namespace or a table.")
+    @Command(description = "Set a principal's or group's level on the catalog, a namespace or a table.")
     void set(
             @Mixin Remote remote,
             @Parameters(index = "0", paramLabel = "PRINCIPAL") String principal,
-            @Parameters(index = "1", paramLabel = "read|write|admin") String level,
+            @Parameters(index = "1", paramLabel = "read|append|write|admin") String level,
             @ArgGroup(multiplicity = "1") Scope scope) {
         remote.client().post(GRANTS, scope.grant(principal, level));
         remote.done("Granted " + level + " to " + principal + ".");

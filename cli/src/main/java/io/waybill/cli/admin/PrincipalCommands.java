@@ -14,10 +14,11 @@ public final class PrincipalCommands {
     @Command(description = "List the principals that have a secret.")
     void list(@Mixin Remote remote) {
         ArrayNode rows = Output.object().arrayNode();
-        remote.client()
-                .get(PRINCIPALS)
-                .path("principals")
-                .forEach(name -> rows.addObject().set("name", name));
+        TableCommands.forEachListed(
+                remote.client(),
+                PRINCIPALS + "?",
+                "principals",
+                name -> rows.addObject().set("name", name));
         remote.table(rows, "name");
     }
 
@@ -31,7 +32,7 @@ public final class PrincipalCommands {
         remote.fields(remote.client().post(path(name) + "/secret", Map.of()));
     }
 
-    @Command(description = "Remove a principal and its grants.")
+    @Command(description = "Remove a principal or a group:NAME, with its grants and memberships.")
     void remove(@Mixin Remote remote, @Parameters(paramLabel = "NAME") String name) {
         remote.client().delete(path(name));
         remote.done("Removed " + name + ".");

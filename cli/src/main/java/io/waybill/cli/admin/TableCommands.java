@@ -127,7 +127,7 @@ public final class TableCommands {
         forEachListed(client, children, "namespaces", child -> listInto(rows, client, Names.ofNamespace(child)));
     }
 
-    private static void forEachListed(NodeClient client, String query, String field, Consumer<JsonNode> action) {
+    static void forEachListed(NodeClient client, String query, String field, Consumer<JsonNode> action) {
         String token = "";
         do {
             JsonNode page = client.get(query + "pageSize=1000&pageToken=" + Names.encode(token));

@@ -108,6 +108,19 @@ abstract class DelegationScenario {
     }
 
     @Test
+    void anAppenderWritesButCannotDelete() {
+        String old = fileIn(catalog.createTable(name("t"), SCHEMA));
+        site.grant(team, "append", team);
+
+        Table table = catalog.loadTable(name("t"));
+
+        assertDenied(() -> table.io().deleteFile(old));
+        assertThatThrownBy(() -> ((DelegateFileIO) table.io()).deleteFiles(List.of(old)))
+                .isInstanceOf(BulkDeletionFailureException.class);
+        assertThat(read(table.io(), fileIn(table))).isEqualTo(read(table.io(), old));
+    }
+
+    @Test
     void oddNamesStayText() {
         for (String odd : List.of("*", "a?b", "${aws:username}", "a\"],\"b", "a b+c%20", "größe/表")) {
             Table table = catalog.createTable(name(odd), SCHEMA);

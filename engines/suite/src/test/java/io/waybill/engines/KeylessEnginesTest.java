@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ascii;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real engines with vended credentials. Each writes its own namespace, and reads a table that another principal wrote. */
 class KeylessEnginesTest {
+    private static final String ONLY_APPENDS = "The grant 'append' does not allow";
+
     private static KeylessSite site;
 
     @BeforeAll
@@ -44,6 +47,7 @@ class KeylessEnginesTest {
                     .isEqualTo("1");
             assertThatThrownBy(() -> spark.run("INSERT INTO shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
+            assertOnlyAppends(spark, team, team + ".t");
         }
     }
 
@@ -68,6 +72,7 @@ class KeylessEnginesTest {
             assertThat(trino.value("SELECT id FROM waybill.trino.staged")).isEqualTo("7");
             assertThatThrownBy(() -> trino.run("INSERT INTO waybill.shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
+            assertOnlyAppends(trino, "trino", "waybill.trino.t");
         }
     }
 
@@ -85,6 +90,12 @@ class KeylessEnginesTest {
                     """.formatted(team))).isEqualTo("6");
             assertThatThrownBy(() -> python.run("catalog.load_table('shared.cargo').append(rows)"))
                     .hasMessageContaining("ACCESS_DENIED");
+
+            makeAppender(team);
+            python.run("table = catalog.load_table('" + team + ".t'); table.append(rows); table.append(rows)");
+            assertThatThrownBy(() -> python.run("table.overwrite(rows)")).hasMessageContaining(ONLY_APPENDS);
+            assertThat(python.value("print(table.refresh().scan().to_arrow().num_rows)"))
+                    .isEqualTo("12");
         }
     }
 
@@ -100,6 +111,30 @@ class KeylessEnginesTest {
             assertThat(python.value("print(catalog.load_table('renewing.t').scan().to_arrow().num_rows)"))
                     .isEqualTo("3");
         }
+    }
+
+    private static void assertOnlyAppends(Engine sql, String team, String table) {
+        makeAppender(team);
+        sql.run("INSERT INTO " + table + " VALUES (10)");
+        sql.run("INSERT INTO " + table + " VALUES (20)");
+        assertThatThrownBy(() -> sql.run("DELETE FROM " + table + " WHERE id = 2"))
+                .hasMessageContaining(ONLY_APPENDS);
+        assertThat(sql.value("SELECT sum(id) FROM " + table)).isEqualTo("39");
+    }
+
+    /** From now on each of its appends merges manifests, which the catalog must find unchanged. */
+    private static void makeAppender(String team) {
+        Map<String, String> merging =
+                Map.of("commit.manifest-merge.enabled", "true", "commit.manifest.min-count-to-merge", "2");
+        site.admin()
+                .post(
+                        "/v1/namespaces/" + team + "/tables/t",
+                        Map.of(
+                                "requirements",
+                                List.of(),
+                                "updates",
+                                List.of(Map.of("action", "set-properties", "updates", merging))));
+        site.grant(team, "append", team);
     }
 
     private static String readerOfShared(String team) {

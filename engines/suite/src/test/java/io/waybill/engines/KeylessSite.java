@@ -1,5 +1,7 @@
 package io.waybill.engines;
 
+import static org.awaitility.Awaitility.await;
+
 import io.waybill.blob.BlobService;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
@@ -30,7 +32,12 @@ record KeylessSite(LocalCluster cluster, Minio minio, StsProxy sts, NodeClient a
         minio.clientProperties().forEach((key, value) -> plan.config("storage." + key, value));
         LocalCluster cluster = plan.start();
         NodeClient anonymous = new NodeClient(cluster.uris(), Duration.ofMinutes(1));
-        return new KeylessSite(cluster, minio, sts, anonymous.withToken(anonymous.logIn("admin:" + secret)));
+        NodeClient admin = anonymous.withToken(anonymous.logIn("admin:" + secret));
+        await("the cluster's format")
+                .atMost(Duration.ofMinutes(1))
+                .ignoreExceptions()
+                .untilAsserted(() -> admin.post("/v1/admin/groups/first/members", Map.of("member", "oidc:first")));
+        return new KeylessSite(cluster, minio, sts, admin);
     }
 
     /** Adds a principal that may write a new namespace of its name, and returns its credential. */

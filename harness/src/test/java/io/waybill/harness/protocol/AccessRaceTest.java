@@ -3,12 +3,14 @@ package io.waybill.harness.protocol;
 import static io.waybill.harness.protocol.SecureCluster.ADMIN;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
 import io.waybill.server.Seams;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AccessRaceTest {
     private static final long SEED = Long.getLong("seed", 1);
     private static final int NODES = 3;
-    private static final int PRINCIPALS = 15;
+    private static final int PRINCIPALS = 21;
     private static final Executor THREADS = Thread::startVirtualThread;
 
     private enum Change {
@@ -42,7 +44,9 @@ class AccessRaceTest {
         ROTATE,
         REMOVE,
         /** The grant in use goes, and a wider one stays. */
-        REVOKE_ONE_OF_TWO
+        REVOKE_ONE_OF_TWO,
+        LEAVE_GROUP,
+        REMOVE_GROUP
     }
 
     private final Random delays = new Random(SEED);
@@ -103,10 +107,22 @@ class AccessRaceTest {
             token = cluster.token(add());
             succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"%s\"]}".formatted(name)));
             succeed(admin.post(namespace + "/tables", Bodies.createTable("t", 1)));
+            if (isThroughGroup()) {
+                await("the cluster's format")
+                        .atMost(Duration.ofMinutes(1))
+                        .until(() ->
+                                admin.post("/v1/admin/groups/" + name + "/members", "{\"member\": \"" + name + "\"}")
+                                                .status()
+                                        == 204);
+            }
             succeed(admin.post("/v1/admin/grants", grant("admin", null)));
             if (change == Change.REVOKE_ONE_OF_TWO) {
                 succeed(admin.post("/v1/admin/grants", grant("write", "t")));
             }
+        }
+
+        private boolean isThroughGroup() {
+            return change == Change.LEAVE_GROUP || change == Change.REMOVE_GROUP;
         }
 
         void run() {
@@ -126,6 +142,9 @@ class AccessRaceTest {
                 succeed(
                         switch (change) {
                             case REVOKE, REVOKE_ONE_OF_TWO -> admin.post("/v1/admin/grants", grant("none", null));
+                            case LEAVE_GROUP ->
+                                admin.send("DELETE", "/v1/admin/groups/" + name + "/members/" + name, "");
+                            case REMOVE_GROUP -> admin.send("DELETE", "/v1/admin/principals/group:" + name, "");
                             case LOWER -> admin.post("/v1/admin/grants", grant("read", null));
                             case ROTATE -> admin.post("/v1/admin/principals/" + name + "/secret", "");
                             case REMOVE -> admin.send("DELETE", "/v1/admin/principals/" + name, "");
@@ -205,8 +224,8 @@ class AccessRaceTest {
         }
 
         private String grant(String level, String table) {
-            return "{\"principal\": \"%1$s\", \"level\": \"%2$s\", \"namespace\": [\"%1$s\"], \"table\": %3$s}"
-                    .formatted(name, level, table == null ? null : '"' + table + '"');
+            return "{\"principal\": \"%4$s%1$s\", \"level\": \"%2$s\", \"namespace\": [\"%1$s\"], \"table\": %3$s}"
+                    .formatted(name, level, table == null ? null : '"' + table + '"', isThroughGroup() ? "group:" : "");
         }
     }
 

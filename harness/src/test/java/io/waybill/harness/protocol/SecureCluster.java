@@ -3,9 +3,11 @@ package io.waybill.harness.protocol;
 import static java.util.stream.Collectors.joining;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.waybill.cli.Ports;
+import io.waybill.harness.operations.Operator;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
@@ -148,6 +151,13 @@ final class SecureCluster implements AutoCloseable {
                         "rest.client.tls.configurer-impl",
                         Trust.class.getName()));
         return catalog;
+    }
+
+    /** Runs the command line as the admin. */
+    JsonNode waybill(String... arguments) {
+        Stream<String> login = Stream.of("--credential=" + ADMIN, "--ca=" + authority());
+        return new Operator(uri(0))
+                .json(Stream.concat(Stream.of(arguments), login).toArray());
     }
 
     @Override

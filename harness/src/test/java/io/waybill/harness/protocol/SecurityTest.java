@@ -589,7 +589,7 @@ class SecurityTest {
     @Test
     void theAuditLogSaysWhoChangedWhatAndHoldsNoSecret() {
         table.newAppend().appendFile(Lake.file(table)).commit();
-        assertForbidden(() -> catalog.dropTable(name));
+        assertForbidden(() -> catalog.dropTable(TableIdentifier.of("private", "t")));
         Path log = cluster.dir.resolve("n1/audit/audit-0.jsonl");
 
         await().untilAsserted(() -> assertThat(Files.readAllLines(log))
@@ -645,10 +645,7 @@ class SecurityTest {
         assertThatThrownBy(action::run).isInstanceOf(ForbiddenException.class);
     }
 
-    /** Runs the command line as the admin. */
     private static JsonNode waybill(String... arguments) {
-        Stream<String> login = Stream.of("--credential=" + ADMIN, "--ca=" + cluster.authority());
-        return new Operator(cluster.uri(0))
-                .json(Stream.concat(Stream.of(arguments), login).toArray());
+        return cluster.waybill(arguments);
     }
 }

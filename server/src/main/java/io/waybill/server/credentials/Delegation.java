@@ -106,14 +106,16 @@ public final class Delegation implements AutoCloseable {
     private CompletableFuture<Reply> serve(
             Call call, TableIdentifier table, Function<Permit, CompletableFuture<Reply>> answer) {
         Principal principal = call.principal();
-        return grants.mayWrite(principal, table)
-                // A staged table's files are not yet a reader's to see.
-                .thenCompose(writes -> finder.find(
-                                table, null, writes ? call.query().get(Permit.STAGED) : null)
-                        .thenCompose(found ->
-                                answer.apply(new Permit(principal, writes, table, found.directories(), found.staged())))
+        return grants.privilegeOf(principal, table)
+                // A staged table's files are open only to those who could create it.
+                .thenCompose(privilege -> finder.find(
+                                table,
+                                null,
+                                privilege == Privilege.WRITE ? call.query().get(Permit.STAGED) : null)
+                        .thenCompose(found -> answer.apply(
+                                new Permit(principal, privilege, table, found.directories(), found.staged())))
                         .thenCompose(reply ->
-                                grants.confirm(principal, table, writes).thenApply(_ -> reply)))
+                                grants.confirm(principal, table, privilege).thenApply(_ -> reply)))
                 .exceptionally(failure -> {
                     Refusal refusal = refusalIn(failure);
                     return Reply.error(refusal.problem(), refusal.reason());
@@ -122,18 +124,18 @@ public final class Delegation implements AutoCloseable {
 
     private CompletableFuture<Reply> load(Request request, Service catalog) {
         Principal principal = request.caller().principal();
-        CompletableFuture<Boolean> mayWrite = grants.mayWrite(principal, request.table());
+        CompletableFuture<Privilege> granted = grants.privilegeOf(principal, request.table());
         Matcher held = TAG.matcher(request.parameters().getOrDefault(IF_NONE_MATCH, ""));
         // A 304 keeps the client's handout in use too. Without a grant, the catalog's own check says how to refuse.
         CompletableFuture<String> tag = held.matches() && clock.millis() < Long.parseLong(held.group(3))
-                ? mayWrite.thenApply(
-                                writes -> held.group(2).equals(holder(principal, writes)) ? held.group(1) + '"' : "")
+                ? granted.thenApply(privilege ->
+                                held.group(2).equals(holder(principal, privilege)) ? held.group(1) + '"' : "")
                         .exceptionally(_ -> "")
                 : completedFuture("");
         return tag.thenCompose(
                         it -> catalog.handle(request.with(Map.of(IF_NONE_MATCH, it, TableReads.DEFINITION, "true"))))
                 .thenCompose(reply -> switch (reply.status()) {
-                    case 200 -> extend(reply, principal, request.table(), mayWrite, null);
+                    case 200 -> extend(reply, principal, request.table(), granted, null);
                     case 304 -> completedFuture(reply.with("ETag", held.group()));
                     default -> completedFuture(reply);
                 });
@@ -155,7 +157,7 @@ public final class Delegation implements AutoCloseable {
                     new String(body, UTF_8),
                     json -> json.at("/metadata/location").asText());
         }
-        return extend(shown, call.principal(), table, grants.mayWrite(call.principal(), table), staged)
+        return extend(shown, call.principal(), table, grants.privilegeOf(call.principal(), table), staged)
                 .exceptionally(failure -> Reply.error(
                         Problem.UNAVAILABLE,
                         "The request succeeded, but no access to the table's storage can be given: "
@@ -166,22 +168,23 @@ public final class Delegation implements AutoCloseable {
             Reply reply,
             Principal principal,
             TableIdentifier table,
-            CompletableFuture<Boolean> mayWrite,
+            CompletableFuture<Privilege> granted,
             @Nullable String staged) {
-        return mayWrite.thenCompose(writes -> finder.find(table, reply.headers().get(TableReads.DEFINITION), staged)
+        return granted.thenCompose(privilege -> finder.find(
+                                table, reply.headers().get(TableReads.DEFINITION), staged)
                         .thenCompose(found -> mechanism.handOut(
-                                new Permit(principal, writes, table, found.directories(), found.staged())))
+                                new Permit(principal, privilege, table, found.directories(), found.staged())))
                         .exceptionally(failure -> {
                             // The table must still load, or nobody could move it to a better place.
                             var _ = refusalIn(failure);
                             return Handout.of(
-                                    mechanism.referral(new Permit(principal, writes, table, NOWHERE, false)),
+                                    mechanism.referral(new Permit(principal, privilege, table, NOWHERE, false)),
                                     null,
                                     null,
                                     Instant.EPOCH);
                         })
-                        .thenCompose(handout -> grants.confirm(principal, table, writes)
-                                .thenApply(_ -> join(reply, handout, holder(principal, writes)))))
+                        .thenCompose(handout -> grants.confirm(principal, table, privilege)
+                                .thenApply(_ -> join(reply, handout, holder(principal, privilege)))))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         reply.content().discard();
@@ -202,8 +205,9 @@ public final class Delegation implements AutoCloseable {
     }
 
     /** It need not be secret or unique, since a false tag earns only a 304. */
-    private static String holder(Principal principal, boolean writes) {
-        return (writes ? "w" : "r") + Integer.toHexString(principal.name().hashCode());
+    private static String holder(Principal principal, Privilege privilege) {
+        return privilege.name().substring(0, 1)
+                + Integer.toHexString(principal.name().hashCode());
     }
 
     /** Any other failure is thrown on. */

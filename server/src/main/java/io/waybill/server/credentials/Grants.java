@@ -6,9 +6,9 @@ import org.apache.iceberg.catalog.TableIdentifier;
 
 /** What delegation needs to know of a principal's grants. Each call fails with a rejection if they fall short. */
 public interface Grants {
-    /** Whether a principal, which must be allowed to read a table, may also write it. */
-    CompletableFuture<Boolean> mayWrite(Principal principal, TableIdentifier table);
+    /** The most that a principal may do with a table, which it must be allowed to read. */
+    CompletableFuture<Privilege> privilegeOf(Principal principal, TableIdentifier table);
 
     /** Succeeds only if no revocation of that access has returned. */
-    CompletableFuture<?> confirm(Principal principal, TableIdentifier table, boolean writes);
+    CompletableFuture<?> confirm(Principal principal, TableIdentifier table, Privilege privilege);
 }

@@ -12,7 +12,7 @@ import org.apache.iceberg.rest.RESTUtil;
  * @param staged whether the table has yet to be created
  */
 record Permit(
-        Principal principal, boolean writes, TableIdentifier table, TableDirectories directories, boolean staged) {
+        Principal principal, Privilege privilege, TableIdentifier table, TableDirectories directories, boolean staged) {
     /** The query parameter by which a staged table's client names its directory. */
     static final String STAGED = "staged";
 
@@ -23,13 +23,17 @@ record Permit(
         DELETE
     }
 
+    boolean writes() {
+        return privilege != Privilege.READ;
+    }
+
     /** The directories below which an action is allowed. */
     List<String> where(Action action) {
         return switch (action) {
             case READ -> directories.readable();
-            case WRITE -> writes ? directories.own() : List.of();
+            case WRITE -> writes() ? directories.own() : List.of();
             // A table whose files only the catalog may delete needs no more than an empty list here.
-            case DELETE -> where(Action.WRITE);
+            case DELETE -> privilege == Privilege.WRITE ? where(Action.WRITE) : List.of();
         };
     }
 

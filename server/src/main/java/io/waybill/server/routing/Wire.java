@@ -3,6 +3,7 @@ package io.waybill.server.routing;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
@@ -43,6 +44,10 @@ final class Wire {
     private static final int PLAIN = 0;
     private static final int GZIP = 1;
     private static final int GZIP_DELTA = 2;
+
+    // The optional parts of a clearance. Provisos are sent only under cluster format 2.
+    private static final int HAS_VISIBLE = 1;
+    private static final int HAS_PROVISOS = 2;
 
     private Wire() {}
 
@@ -214,20 +219,34 @@ final class Wire {
         clearance.basis().forEach(rule -> out.bytes(rule.key()).bytes(rule.prefix()));
         pack(out.flag(clearance.confined()), clearance.denial());
         Set<String> visible = clearance.visible();
-        out.flag(clearance.readable()).flag(visible != null);
+        out.flag(clearance.readable())
+                .tag((visible == null ? 0 : HAS_VISIBLE) | (clearance.provisos().isEmpty() ? 0 : HAS_PROVISOS));
         if (visible != null) {
             out.number(visible.size());
             visible.forEach(out::text);
         }
+        if (!clearance.provisos().isEmpty()) {
+            out.number(clearance.provisos().size());
+            clearance.provisos().forEach((path, proviso) -> {
+                out.number(path.size());
+                path.forEach(out::text);
+                out.text(proviso.name());
+            });
+        }
     }
 
     private static Clearance clearance(Unpacker in) {
-        return new Clearance(
-                list(in, () -> new Condition.StartsWith(in.bytes(), in.bytes())),
-                in.flag(),
-                in.flag() ? in.text() : null,
-                in.flag(),
-                in.flag() ? Set.copyOf(list(in, in::text)) : null);
+        List<Condition.StartsWith> basis = list(in, () -> new Condition.StartsWith(in.bytes(), in.bytes()));
+        boolean confined = in.flag();
+        String denial = in.flag() ? in.text() : null;
+        boolean readable = in.flag();
+        int parts = in.tag();
+        Set<String> visible = (parts & HAS_VISIBLE) == 0 ? null : Set.copyOf(list(in, in::text));
+        Map<List<String>, Clearance.Proviso> provisos = (parts & HAS_PROVISOS) == 0
+                ? Map.of()
+                : ImmutableMap.copyOf(list(
+                        in, () -> Map.entry(list(in, in::text), Clearance.Proviso.valueOf(in.text()))));
+        return new Clearance(basis, confined, denial, readable, visible, provisos);
     }
 
     private static <T> List<T> list(Unpacker in, Supplier<T> item) {

@@ -1,9 +1,12 @@
 package io.waybill.server.security;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.hash.HashCode;
+import io.waybill.catalog.Principal;
 import io.waybill.server.http.Call;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
@@ -12,11 +15,12 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
-/** Principals, which the catalog's admins manage, and grants, which each scope's admins manage. */
+/** Principals and groups, which the catalog's admins manage, and grants, which each scope's admins manage. */
 record AccessApi(RuleBook rules, RuleEditor editor) {
     static final int MAX_BODY_BYTES = 64 << 10;
 
@@ -26,23 +30,30 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
         return List.of(
                 Route.admin(
                         "GET /v1/admin/principals",
-                        _ -> json(
-                                "principals", rules.current().join().accounts().keySet())),
+                        call -> Page.ifAsked(
+                                call,
+                                "principals",
+                                rules.current().join().accounts().keySet().stream()
+                                        .map(TextNode::valueOf))),
                 Route.admin("POST /v1/admin/principals", this::add),
                 Route.admin("POST /v1/admin/principals/{name}/secret", this::rotate),
                 Route.admin("DELETE /v1/admin/principals/{name}", this::remove),
-                Route.admin(
-                                "GET /v1/admin/grants",
-                                call -> grants(call.principal().name()))
-                        .openTo(Access.READER),
+                Route.admin("GET /v1/admin/groups", this::memberships),
+                Route.admin("POST /v1/admin/groups/{name}/members", this::join),
+                Route.admin("DELETE /v1/admin/groups/{name}/members/{member}", this::leave),
+                Route.admin("GET /v1/admin/grants", this::grants).openTo(Access.READER),
                 Route.admin("POST /v1/admin/grants", this::set).openTo(Access.READER));
     }
 
     private JsonNode add(Call call) {
-        String name = call.field("name");
-        checkArgument(
-                name.matches("\\w[\\w.@-]{0,99}"), "A principal's name is up to 100 letters, digits or any of ._@-");
+        String name = requireName("principal", call.field("name"));
         return newSecret(name, secret -> editor.add(call.principal(), name, secret));
+    }
+
+    private static String requireName(String kind, String name) {
+        checkArgument(
+                name.matches("\\w[\\w.@-]{0,99}"), "A %s's name is up to 100 letters, digits or any of ._@-", kind);
+        return name;
     }
 
     private JsonNode rotate(Call call) {
@@ -63,16 +74,45 @@ record AccessApi(RuleBook rules, RuleEditor editor) {
         return null;
     }
 
-    /** The caller's own grants, and those in the scopes that it administers. */
-    private JsonNode grants(String caller) {
+    private JsonNode memberships(Call call) {
+        return Page.of(
+                call,
+                "memberships",
+                rules.current().join().memberships().stream()
+                        .map(it -> JsonUtil.mapper()
+                                .createObjectNode()
+                                .put("group", it.group().substring(Membership.PREFIX.length()))
+                                .put("member", it.member())));
+    }
+
+    private @Nullable JsonNode join(Call call) {
+        editor.join(call.principal(), membership(call, call.field("member")));
+        return null;
+    }
+
+    private @Nullable JsonNode leave(Call call) {
+        editor.leave(call.principal(), membership(call, call.variable("member")));
+        return null;
+    }
+
+    private static Membership membership(Call call, String member) {
+        return new Membership(
+                Membership.PREFIX + requireName("group", call.variable("name")), Scope.requireName(member));
+    }
+
+    /** The grants of the caller and its groups, and those in the scopes that it administers. */
+    private JsonNode grants(Call call) {
+        Principal caller = call.principal();
         Rules current = rules.current().join();
-        return json(
+        Set<String> own =
+                current.holdersFor(caller).stream().map(Rules.Holder::name).collect(toSet());
+        return Page.ifAsked(
+                call,
                 "grants",
                 current.grants().stream()
                         .filter(grant ->
-                                grant.principal().equals(caller) || current.allows(caller, Level.ADMIN, grant.scope()))
-                        .map(Grant::toJson)
-                        .toList());
+                                own.contains(grant.principal()) || current.allows(caller, Level.ADMIN, grant.scope()))
+                        .map(Grant::toJson));
     }
 
     private @Nullable JsonNode set(Call call) {

@@ -10,13 +10,15 @@ import java.util.List;
 import java.util.Locale;
 import org.apache.iceberg.util.JsonUtil;
 
-/** A level of access to a scope, which a principal holds or a request needs. */
+/** A level of access to a scope, which a principal or group holds or a request needs. */
 record Grant(String principal, Level level, Scope scope) {
     /** Each level includes those before it. */
     enum Level {
         /** To see that something exists. Any grant gives this on the namespaces that lead to it. */
         NONE,
         READ,
+        /** To commit what only adds rows. */
+        APPEND,
         WRITE,
         ADMIN;
 
@@ -33,7 +35,7 @@ record Grant(String principal, Level level, Scope scope) {
     static Grant parse(JsonNode json) {
         String name = Ascii.toUpperCase(JsonUtil.getString("level", json));
         Level level = Enums.getIfPresent(Level.class, name).orNull();
-        checkArgument(level != null, "A level is read, write, admin or none");
+        checkArgument(level != null, "A level is read, append, write, admin or none");
         List<String> namespace = JsonUtil.getStringList("namespace", json);
         String table = json.hasNonNull("table") ? JsonUtil.getString("table", json) : "";
         checkArgument(!json.hasNonNull("table") || !table.isEmpty(), "A table's name cannot be empty");

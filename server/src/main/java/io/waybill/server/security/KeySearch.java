@@ -29,8 +29,7 @@ import org.apache.iceberg.util.JsonUtil;
 record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Service {
     @Override
     public CompletableFuture<Reply> handle(Request request) {
-        if (request.caller().denial() != null
-                && request.caller().principal().name().startsWith(Oidc.PREFIX)) {
+        if (request.operation().mutates() && request.caller().principal().name().startsWith(Oidc.PREFIX)) {
             return CompletableFuture.completedFuture(request.caller().principal())
                     .thenComposeAsync(this::remember, Threads.VIRTUAL)
                     .thenCompose(_ -> catalog.handle(request));
@@ -45,7 +44,7 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
                 .thenComposeAsync(current -> lookUp(request, ownerOf(key, request, current)), Threads.VIRTUAL);
     }
 
-    /** A provider's principal needs no grant to have a refusal recorded, and is then in no rule. */
+    /** A provider's principal may be in no rule, since a group can allow its change and a refusal needs no grant. */
     private CompletableFuture<Void> remember(Principal principal) {
         Former now = new Former(principal, ledger.now());
         byte[] row = ledger.rows().get(now.key());
@@ -57,7 +56,8 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
 
     private CompletableFuture<Reply> lookUp(Request request, Principal owner) {
         return catalog.handle(request.by(request.caller().as(owner))).thenApply(reply -> {
-            if (reply.status() != 200 || owner.equals(request.caller().principal())) {
+            if (reply.status() != 200
+                    || owner.id().equals(request.caller().principal().id())) {
                 return reply;
             }
             ObjectNode found = JsonUtil.parse(new String(reply.body(), UTF_8), ObjectNode.class::cast);

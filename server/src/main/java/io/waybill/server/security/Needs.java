@@ -6,12 +6,15 @@ import static io.waybill.server.security.Grant.Level.READ;
 import static io.waybill.server.security.Grant.Level.WRITE;
 
 import com.google.common.base.Ascii;
+import io.waybill.catalog.Clearance.Proviso;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The grants that each operation needs. */
 final class Needs {
@@ -33,6 +36,19 @@ final class Needs {
                     "The body does not name what it changes: "
                             + Ascii.truncate(String.valueOf(e.getMessage()), MAX_REASON, "..."));
         }
+    }
+
+    /** A lesser grant that does in place of a needed one, if the catalog finds the proviso true. */
+    record Alternative(Grant grant, Proviso proviso) {}
+
+    static @Nullable Alternative alternativeTo(Grant need, Operation operation) {
+        return switch (operation) {
+            case COMMIT_TABLE, APPEND, COMMIT_TRANSACTION, APPEND_TRANSACTION ->
+                new Alternative(new Grant(need.principal(), Level.APPEND, need.scope()), Proviso.ONLY_APPENDS);
+            case DROP_TABLE, DROP_VIEW, RENAME_TABLE, RENAME_VIEW ->
+                new Alternative(new Grant(need.principal(), WRITE, need.scope()), Proviso.IS_CREATOR);
+            default -> null;
+        };
     }
 
     private List<Grant> list() throws IOException {

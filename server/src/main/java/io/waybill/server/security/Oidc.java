@@ -1,5 +1,6 @@
 package io.waybill.server.security;
 
+import com.google.common.base.Splitter;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jwt.JWTClaimsSet;
@@ -11,15 +12,21 @@ import java.net.URL;
 import java.text.ParseException;
 import java.time.Duration;
 import java.util.Date;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Accepts the JWTs that an outside provider signs for this catalog. */
 public final class Oidc {
     /** Sets the provider's names apart, so that it cannot speak for a principal with a secret. */
     static final String PREFIX = "oidc:";
+
+    /** Sets its groups apart from the catalog's, and from every principal. */
+    static final String GROUP_PREFIX = "oidc-group:";
 
     private static final Duration CLOCK_SKEW = Duration.ofMinutes(1);
     private static final Pattern TYPES = Pattern.compile("(?i)(application/)?(at\\+)?jwt");
@@ -28,12 +35,20 @@ public final class Oidc {
     private final String issuer;
     private final String audience;
     private final String principalClaim;
+    private final String groupsClaim;
 
     /** @param keys the provider's JWK set */
-    public Oidc(String issuer, String audience, String principalClaim, URL keys, LongSupplier nanoTime) {
+    public Oidc(
+            String issuer,
+            String audience,
+            String principalClaim,
+            String groupsClaim,
+            URL keys,
+            LongSupplier nanoTime) {
         this.issuer = issuer;
         this.audience = audience;
         this.principalClaim = principalClaim;
+        this.groupsClaim = groupsClaim;
         this.keys = new ProviderKeys(keys, nanoTime);
     }
 
@@ -55,11 +70,28 @@ public final class Oidc {
         long notBefore = claims.getNotBeforeTime() == null ? 0 : millis(claims.getNotBeforeTime());
         return new Bearer(
                 Scope.requireName(PREFIX + name),
+                groupsIn(claims),
                 notBefore - CLOCK_SKEW.toMillis(),
                 millis(claims.getExpirationTime()),
                 millis(claims.getExpirationTime()),
                 null,
                 signerOf(token));
+    }
+
+    /** A claim of another shape gives no groups, and its token still counts. A dotted name may lead into an object. */
+    private List<String> groupsIn(JWTClaimsSet claims) {
+        Object claim = claims.getClaim(groupsClaim);
+        if (claim == null) {
+            claim = claims.getClaims();
+            for (String field : Splitter.on('.').split(groupsClaim)) {
+                claim = claim instanceof Map<?, ?> object ? object.get(field) : null;
+            }
+        }
+        Stream<?> groups = claim instanceof List<?> list ? list.stream() : Stream.ofNullable(claim);
+        return groups.filter(String.class::isInstance)
+                .map(group -> GROUP_PREFIX + group)
+                .distinct()
+                .toList();
     }
 
     CompletableFuture<Boolean> stillPublishes(JWK key) {

@@ -14,7 +14,10 @@ import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -32,24 +35,23 @@ record Policy(RuleBook rules, Service catalog) implements Service {
         if (!request.operation().mutates()) {
             return read(request, needs);
         }
+        return change(request, needs, checked(request, needs), MAX_TRIES);
+    }
+
+    /** To leave a name out, or to set a proviso, is to say no, which takes current rules. */
+    private CompletableFuture<Request> checked(Request request, List<Grant> needs) {
         Function<Rules, Request> check = current -> cleared(request, needs, current);
-        // To withhold a parent is to say no, which takes current rules.
-        return change(
-                request,
-                needs,
-                request.operation() == Operation.CREATE_NAMESPACE
-                        ? rules.current().thenApply(check)
-                        : rules.check(check),
-                MAX_TRIES);
+        return rules.check(check).thenCompose(checked -> {
+            Clearance clearance = checked.caller().clearance();
+            return clearance.visible() == null && clearance.provisos().isEmpty()
+                    ? completedFuture(checked)
+                    : rules.current().thenApply(check);
+        });
     }
 
     /** A read can wait for seconds, so it is checked again: it must not show what came after a revocation. */
     private CompletableFuture<Reply> read(Request request, List<Grant> needs) {
-        return rules.check(current -> cleared(request, needs, current))
-                // To leave a name out of a listing is to say no, which takes current rules.
-                .thenCompose(checked -> checked.caller().clearance().visible() == null
-                        ? completedFuture(checked)
-                        : rules.current().thenApply(current -> cleared(request, needs, current)))
+        return checked(request, needs)
                 .thenCompose(catalog::handle)
                 // A failure shows nothing, and a node without a majority would wait for one a second time.
                 .thenCompose(reply -> reply.status() >= Problem.INTERNAL.status()
@@ -88,12 +90,36 @@ record Policy(RuleBook rules, Service catalog) implements Service {
     private static Request cleared(Request request, List<Grant> needs, Rules current) {
         Principal principal = request.caller().principal();
         requireNoPartOfTable(request, needs, current);
-        boolean confined = !current.allows(principal.name(), Level.ADMIN, Scope.CATALOG);
+        boolean confined = !current.allows(principal, Level.ADMIN, Scope.CATALOG);
+
+        List<Grant> used = new ArrayList<>();
+        Map<List<String>, Clearance.Proviso> provisos = new HashMap<>();
+        for (Grant need : needs) {
+            Needs.Alternative lesser = alternative(request, need, current);
+            used.add(lesser == null ? need : lesser.grant());
+            if (lesser != null) {
+                provisos.put(
+                        Clearance.pathOf(need.scope().namespace(), need.scope().table()), lesser.proviso());
+            }
+        }
+
         // Only the grant on the whole catalog lets a change name any location, so then the change rests on that one.
         var basis =
-                confined ? current.require(principal, needs) : current.require(principal, Level.ADMIN, Scope.CATALOG);
-        return request.by(
-                request.caller().with(new Clearance(basis, confined, null, true, visible(request, needs, current))));
+                confined ? current.require(principal, used) : current.require(principal, Level.ADMIN, Scope.CATALOG);
+        return request.by(request.caller()
+                .with(new Clearance(basis, confined, null, true, visible(request, needs, current), provisos)));
+    }
+
+    /** Null unless the principal has only the lesser grant. A node of an earlier release would not check its proviso. */
+    private static Needs.@Nullable Alternative alternative(Request request, Grant need, Rules current) {
+        Principal principal = request.caller().principal();
+        Needs.Alternative lesser = Needs.alternativeTo(need, request.operation());
+        return lesser != null
+                        && current.isUpgraded()
+                        && !current.allows(principal, need.level(), need.scope())
+                        && current.allows(principal, lesser.grant().level(), need.scope())
+                ? lesser
+                : null;
     }
 
     /** Engines first load {@code db.t.snapshots} as a table or view of its own, and turn to {@code db.t} only on a 404. */
@@ -106,11 +132,11 @@ record Policy(RuleBook rules, Service catalog) implements Service {
         if (absent == null || request.namespace().length() < 2) {
             return;
         }
+        Principal principal = request.caller().principal();
         Grant need = needs.getFirst();
         List<String> levels = need.scope().namespace();
         Scope table = new Scope(levels.subList(0, levels.size() - 1), levels.getLast());
-        if (!current.allows(need.principal(), Level.READ, need.scope())
-                && current.allows(need.principal(), Level.READ, table)) {
+        if (!current.allows(principal, Level.READ, need.scope()) && current.allows(principal, Level.READ, table)) {
             throw new Rejection(absent, "There is no %s that '%s' may read".formatted(need.scope(), need.principal()));
         }
     }
@@ -119,19 +145,19 @@ record Policy(RuleBook rules, Service catalog) implements Service {
         return switch (request.operation()) {
             case LIST_NAMESPACES, LIST_TABLES, LIST_VIEWS ->
                 current.visibleIn(
-                        request.caller().principal().name(),
+                        request.caller().principal(),
                         needs.getFirst().scope(),
                         request.operation() != Operation.LIST_NAMESPACES);
-            case CREATE_NAMESPACE -> parentsAllowed(needs.getFirst(), current);
+            case CREATE_NAMESPACE -> parentsAllowed(request.caller().principal(), needs.getFirst(), current);
             default -> null;
         };
     }
 
-    private static Set<String> parentsAllowed(Grant need, Rules current) {
+    private static Set<String> parentsAllowed(Principal principal, Grant need, Rules current) {
         List<String> levels = need.scope().namespace();
         return IntStream.range(1, levels.size())
                 .mapToObj(depth -> levels.subList(0, depth))
-                .filter(parent -> current.allows(need.principal(), Level.ADMIN, new Scope(parent, "")))
+                .filter(parent -> current.allows(principal, Level.ADMIN, new Scope(parent, "")))
                 .map(parent -> String.join(".", parent))
                 .collect(toSet());
     }
@@ -151,7 +177,7 @@ record Policy(RuleBook rules, Service catalog) implements Service {
         Caller caller = request.caller();
         return rules.check(current -> {
             boolean readable =
-                    needs.stream().allMatch(need -> current.allows(need.principal(), Level.READ, need.scope()));
+                    needs.stream().allMatch(need -> current.allows(caller.principal(), Level.READ, need.scope()));
             return request.by(caller.with(new Clearance(List.of(), true, rejection.reason(), readable, null)));
         });
     }

@@ -1,8 +1,12 @@
 package io.waybill.server.security;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
@@ -20,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -35,7 +40,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a restored cluster, and a node that is cut off, of access that was taken away. The revocations of each grant,
- * secret and principal are numbered in the ledger, and each is first noted in the warehouse. A notice says nothing else,
+ * membership, secret and principal are numbered in the ledger, and each is first noted in the warehouse. A notice says nothing else,
  * so whoever forges one gains no access.
  *
  * <p>Until a takeover, a restored cluster and the old one may both write a notice of the same number, and then neither
@@ -80,7 +85,7 @@ final class Revocations {
                 .toList();
     }
 
-    /** @param subject one of a grant's, an account's key, or for a whole principal the start of its grants' keys */
+    /** @param subject one of a grant's, an account's or a membership's key, or for a whole principal or group the start of its grants' keys */
     void note(Transaction transaction, byte[] subject) {
         long number = count(transaction.get(RuleRows.revocationsOf(subject))) + 1;
         inStorage(() -> {
@@ -109,9 +114,10 @@ final class Revocations {
      *
      * @param ifSilent the answer if storage gives none
      */
-    boolean hasMissedOne(String principal, Rules known, boolean ifSilent) {
+    boolean hasMissedOne(Principal principal, Rules known, boolean ifSilent) {
+        Map<String, Rules.Holder> holders = Maps.uniqueIndex(known.holdersFor(principal), Rules.Holder::name);
         List<Grant> held = known.grants().stream()
-                .filter(grant -> grant.principal().equals(principal))
+                .filter(grant -> holders.containsKey(grant.principal()))
                 .toList();
         List<Grant> admin = held.stream()
                 .filter(grant ->
@@ -120,18 +126,30 @@ final class Revocations {
         List<List<String>> grants = (admin.isEmpty() ? held : admin)
                 .stream()
                         .limit(MAX_GRANTS_LOOKED_UP)
-                        .map(grant ->
-                                subjectsOf(grant).stream().map(this::nextNotice).toList())
+                        .map(grant -> Stream.concat(
+                                        subjectsOf(grant).stream(),
+                                        subjectsOfGroup(requireNonNull(holders.get(grant.principal()))))
+                                .map(this::nextNotice)
+                                .toList())
                         .toList();
         List<String> own = List.of(
-                nextNotice(Account.key(principal)),
-                nextNotice(RuleRows.grantsOf(principal).pack()));
+                nextNotice(Account.key(principal.name())),
+                nextNotice(RuleRows.grantsOf(principal.name()).pack()));
         if (!soon(() -> hasAny(own) || grants.stream().limit(1).anyMatch(this::hasAny), ifSilent)) {
             return false;
         }
         // Once one is known to be missed, silence no longer speaks for the principal.
         return grants.size() < 2
                 || soon(() -> hasAny(own) || grants.stream().skip(1).allMatch(this::hasAny), true);
+    }
+
+    /** A group's grant is also lost with the group, and with the place in it. */
+    private static Stream<byte[]> subjectsOfGroup(Rules.Holder holder) {
+        return Membership.isGroup(holder.name())
+                ? Stream.concat(
+                        Stream.of(RuleRows.grantsOf(holder.name()).pack()),
+                        Stream.ofNullable(holder.through()).map(Membership::key))
+                : Stream.empty();
     }
 
     private String nextNotice(byte[] subject) {
@@ -206,12 +224,15 @@ final class Revocations {
             subjects.add(
                     new Subject(Account.key(account.name()), "the secret of " + account.name(), List.of(locked.put())));
         }
-        Stream.concat(
-                        rules.accounts().keySet().stream(),
-                        rules.grants().stream().map(Grant::principal))
-                .distinct()
-                .forEach(name -> subjects.add(
-                        new Subject(RuleRows.grantsOf(name).pack(), "the principal " + name, RuleRows.removal(name))));
+        for (Membership membership : rules.memberships()) {
+            subjects.add(new Subject(
+                    membership.key(),
+                    "the place of %s in %s".formatted(membership.member(), membership.group()),
+                    List.of(membership.delete())));
+        }
+        rules.names()
+                .forEach(name -> subjects.add(new Subject(
+                        RuleRows.grantsOf(name).pack(), "the principal " + name, RuleRows.removal(name, rules))));
         return subjects;
     }
 

@@ -3,6 +3,7 @@ package io.waybill.server.security;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.waybill.catalog.Principal;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.server.http.Rejection;
@@ -24,7 +25,7 @@ final class RuleBook {
     private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(1);
 
     private static final Duration MAX_TIME_ALONE = Duration.ofHours(1);
-    private static final Rules ONLY_ADMIN = new Rules(List.of(), List.of());
+    private static final Rules ONLY_ADMIN = new Rules(List.of(), List.of(), List.of(), false);
 
     private final Ledger ledger;
     private final Revocations revocations;
@@ -76,10 +77,10 @@ final class RuleBook {
      * The same, unless storage shows that a principal has lost something since. If storage is silent too, only a node that
      * is in touch with a leader, and so is sent every revocation, admits anyone but the admin.
      */
-    <T> CompletableFuture<T> checkEvenAlone(String principal, BooleanSupplier hasLeader, Function<Rules, T> check) {
+    <T> CompletableFuture<T> checkEvenAlone(Principal principal, BooleanSupplier hasLeader, Function<Rules, T> check) {
         return checkEvenAlone(
                 check,
-                known -> !principal.equals(Rules.ADMIN)
+                known -> !principal.name().equals(Rules.ADMIN)
                         && revocations.hasMissedOne(principal, known, !hasLeader.getAsBoolean()));
     }
 
@@ -118,7 +119,10 @@ final class RuleBook {
     private synchronized Rules read(long currentAtNanos) {
         copy = ledger.read(rows -> {
             byte[] version = rows.get(RuleRows.VERSION);
-            Rules rules = Arrays.equals(version, copy.version()) ? copy.rules() : RuleRows.read(rows);
+            Rules rules =
+                    Arrays.equals(version, copy.version()) && copy.rules().isUpgraded() == RuleRows.isUpgraded(rows)
+                            ? copy.rules()
+                            : RuleRows.read(rows);
             return new Copy(rules, version, currentAtNanos);
         });
         return copy.rules();

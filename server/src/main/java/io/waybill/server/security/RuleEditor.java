@@ -29,6 +29,9 @@ import java.util.function.Function;
 record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     private static final int MAX_TRIES = 100;
 
+    /** A request is checked against each of its principal's groups. */
+    private static final int MAX_GROUPS = 1000;
+
     RuleEditor(Ledger ledger, RuleBook rules) {
         this(ledger, rules, Runtime.getRuntime().maxMemory() / 16);
     }
@@ -58,26 +61,63 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     void rotate(Principal author, String name, HashCode secret) {
         change(author, Scope.CATALOG, transaction -> {
             checkArgument(!name.startsWith(Oidc.PREFIX), "The OIDC provider's principals have no secret here");
+            checkArgument(!Membership.isGroup(name), "A group has no secret");
             transaction.edit(List.of(new Account(name, find(transaction, name).id(), secret).put()));
             return takeAway(transaction, Account.key(name));
         });
     }
 
-    /** Removes a principal and its grants. */
+    /** Removes a principal or a group, with its grants and memberships. */
     void remove(Principal author, String name) {
         change(author, Scope.CATALOG, transaction -> {
-            // A provider's principal is here only by its grants, and a typing mistake would look like a removal.
-            checkArgument(
-                    !name.startsWith(Oidc.PREFIX) || hasGrants(name), "There is no principal '%s' with a grant", name);
+            Rules current = rules.current().join();
             remember(transaction, find(transaction, name));
-            transaction.edit(RuleRows.removal(name));
+            // A provider's names are here only by their rules, and a typing mistake would look like a removal.
+            checkArgument(current.names().anyMatch(name::equals), "There is no principal '%s' with a grant", name);
+            transaction.edit(RuleRows.removal(name, current));
             return takeAway(transaction, RuleRows.grantsOf(name).pack());
         });
     }
 
-    /** Replaces what a principal holds on a scope. */
+    void join(Principal author, Membership membership) {
+        change(author, Scope.CATALOG, transaction -> {
+            requireUpgraded();
+            checkArgument(!Membership.isGroup(membership.member()), "A group cannot be a member of another");
+            Principal member = find(transaction, membership.member());
+            if (!transaction.exists(membership.key())) {
+                checkArgument(
+                        rules.current().join().holdersFor(member).size() <= MAX_GROUPS,
+                        "A principal can be in %s groups at most",
+                        MAX_GROUPS);
+                rules.revocations().countEarlier(transaction, membership.key());
+                countEarlierRemovals(transaction, membership.group());
+                countEarlierRemovals(transaction, membership.member());
+            }
+            transaction.edit(List.of(membership.put()));
+            return transaction.exists(RuleRows.key(new Grant(membership.group(), Level.ADMIN, Scope.CATALOG)))
+                    ? Effect.UNCONFINES
+                    : Effect.GIVES;
+        });
+    }
+
+    void leave(Principal author, Membership membership) {
+        change(author, Scope.CATALOG, transaction -> {
+            checkArgument(
+                    transaction.exists(membership.key()),
+                    "Principal '%s' is not in %s",
+                    membership.member(),
+                    membership.group());
+            transaction.edit(List.of(membership.delete()));
+            return takeAway(transaction, membership.key());
+        });
+    }
+
+    /** Replaces what a principal or group holds on a scope. */
     void set(Principal author, Grant grant) {
         change(author, grant.scope(), transaction -> {
+            if (grant.level() == Level.APPEND || Membership.isGroup(grant.principal())) {
+                requireUpgraded();
+            }
             Principal holder = find(transaction, grant.principal());
             byte[] key = RuleRows.key(grant);
             if (grant.level() != Level.NONE) {
@@ -110,19 +150,34 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         });
     }
 
-    /** A provider's principal is made by its first grant. */
+    private void requireUpgraded() {
+        if (!RuleRows.isUpgraded(ledger.rows())) {
+            throw new UnavailableException(
+                    "Groups and the level 'append' can be used once every member of the cluster runs this release");
+        }
+    }
+
     private void countEarlierRevocations(Transaction transaction, Grant grant) {
         Revocations.subjectsOf(grant).forEach(subject -> rules.revocations().countEarlier(transaction, subject));
-        if (grant.principal().startsWith(Oidc.PREFIX) && !hasGrants(grant.principal())) {
+        countEarlierRemovals(transaction, grant.principal());
+    }
+
+    /** A group or a provider's principal is made by the first rule that names it. */
+    private void countEarlierRemovals(Transaction transaction, String name) {
+        if (!hasAccount(name) && !isInARule(name)) {
             rules.revocations()
-                    .countEarlier(
-                            transaction, RuleRows.grantsOf(grant.principal()).pack());
+                    .countEarlier(transaction, RuleRows.grantsOf(name).pack());
         }
     }
 
     /** Sets no condition. */
-    private boolean hasGrants(String name) {
-        return new Transaction(ledger.rows()).hasRowsUnder(RuleRows.grantsOf(name));
+    private boolean isInARule(String name) {
+        return rules.current().join().names().anyMatch(name::equals);
+    }
+
+    /** Whether a name is of the kind that has a secret here. */
+    private static boolean hasAccount(String name) {
+        return !name.startsWith(Oidc.PREFIX) && !Membership.isGroup(name);
     }
 
     private Effect takeAway(Transaction transaction, byte[] subject) {
@@ -134,7 +189,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     private void requireRoom(Principal author, Grant grant) {
         Rules current = rules.current().join();
         if (current.weight() + Rules.weightOf(grant) > roomForGrants
-                && !current.allows(author.name(), Level.ADMIN, Scope.CATALOG)) {
+                && !current.allows(author, Level.ADMIN, Scope.CATALOG)) {
             throw new Rejection(
                     Problem.TOO_LARGE,
                     "The grants fill a sixteenth of the node's heap, so only an admin of the whole catalog may add one");
@@ -185,21 +240,27 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         return verdict instanceof Verdict.Duplicate(var first) && first.fingerprint() == ticket.fingerprint();
     }
 
-    private static Principal find(Transaction transaction, String name) {
-        if (name.startsWith(Oidc.PREFIX)) {
+    private Principal find(Transaction transaction, String name) {
+        if (!hasAccount(name)) {
+            checkArgument(
+                    !name.startsWith(Membership.PREFIX) || isInARule(name),
+                    "There is no %s. Its first member makes a group",
+                    name);
             return Principal.named(name);
         }
         byte[] row = transaction.get(Account.key(name));
         if (row == null) {
             throw new IllegalArgumentException(
-                    "There is no principal '%s' to change. A name from the OIDC provider starts with '%s'"
-                            .formatted(name, Oidc.PREFIX));
+                    "There is no principal '%s' to change. A name from the OIDC provider starts with '%s', and a group's with '%s' or '%s'"
+                            .formatted(name, Oidc.PREFIX, Membership.PREFIX, Oidc.GROUP_PREFIX));
         }
         return Account.read(row).principal();
     }
 
     /** So that an admin can still find its keys. */
     private void remember(Transaction transaction, Principal principal) {
-        transaction.edit(new Former(principal, ledger.now()).record(ledger.rows()));
+        if (!Membership.isGroup(principal.name())) {
+            transaction.edit(new Former(principal, ledger.now()).record(ledger.rows()));
+        }
     }
 }

@@ -2,7 +2,9 @@ package io.waybill.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -16,7 +18,7 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.util.JsonUtil;
 
-/** How principals and grants are stored in the ledger. */
+/** How principals, groups and grants are stored in the ledger. */
 final class RuleRows {
     /** Says that the cluster has authentication, even before it has any rule. */
     static final byte[] SECURED = kind('s').pack();
@@ -40,8 +42,24 @@ final class RuleRows {
         return kind('n').raw(subject).pack();
     }
 
-    static List<Edit> removal(String principal) {
-        return List.of(new Edit.Delete(Account.key(principal)), deleteGrantsOf(principal));
+    /** Removes a principal or a group, with its grants and memberships. */
+    static List<Edit> removal(String name, Rules current) {
+        Packer joined = membershipsOf(name);
+        List<Edit> edits = Lists.newArrayList(
+                new Edit.Delete(Account.key(name)),
+                deleteGrantsOf(name),
+                new Edit.DeleteRange(joined.pack(), joined.packEnd()));
+        current.membersOf(name).forEach(it -> edits.add(it.delete()));
+        return edits;
+    }
+
+    static Packer membershipsOf(String member) {
+        return kind('m').text(member);
+    }
+
+    /** Whether every node knows groups, creators and the level {@code append}. */
+    static boolean isUpgraded(Rows rows) {
+        return ClusterFormat.inForce(rows) >= 2;
     }
 
     /** A principal with a secret, of which this is the SHA-256. */
@@ -102,7 +120,11 @@ final class RuleRows {
     }
 
     static Rules read(Rows rows) {
-        return new Rules(all(rows, 'p', Account::read), all(rows, 'g', RuleRows::grant));
+        return new Rules(
+                all(rows, 'p', Account::read),
+                all(rows, 'g', RuleRows::grant),
+                all(rows, 'm', Membership::read),
+                isUpgraded(rows));
     }
 
     static List<Former> formers(Rows rows) {

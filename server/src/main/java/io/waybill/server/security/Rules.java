@@ -1,5 +1,11 @@
 package io.waybill.server.security;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Streams;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Condition;
 import io.waybill.protocol.Problem;
@@ -7,25 +13,30 @@ import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All principals and grants as of one log position. They are in memory, so a check never leaves the event loop. */
+/** All principals, groups and grants as of one log position. They are in memory, so a check never leaves the event loop. */
 final class Rules {
     /** The principal whose secret is in the nodes' settings. It may do anything. */
     static final String ADMIN = "admin";
 
     private final Map<String, Account> accounts = new TreeMap<>();
     private final List<Grant> grants;
+    private final ImmutableListMultimap<String, Membership> byMember;
+    private final ImmutableListMultimap<String, Membership> byGroup;
+    private final boolean upgraded;
     private final Map<String, Holding> holdings = new HashMap<>();
 
-    /** What one principal holds on a scope and below it. A check walks down these, so it is linear in a name. */
+    /** What one principal or group holds on a scope and below it. A check walks down these, so it is linear in a name. */
     private static final class Holding {
         final Map<String, Holding> namespaces = new HashMap<>();
         final Map<String, Holding> tables = new HashMap<>();
@@ -33,7 +44,13 @@ final class Rules {
         List<Condition.StartsWith> basis = List.of();
     }
 
-    Rules(List<Account> accounts, List<Grant> grants) {
+    /** A name whose grants count for a principal, and the membership that makes them count if the catalog keeps it. */
+    record Holder(String name, @Nullable Membership through) {}
+
+    Rules(List<Account> accounts, List<Grant> grants, List<Membership> memberships, boolean upgraded) {
+        this.byMember = Multimaps.index(memberships, Membership::member);
+        this.byGroup = Multimaps.index(memberships, Membership::group);
+        this.upgraded = upgraded;
         accounts.forEach(account -> this.accounts.put(account.name(), account));
         this.grants = grants;
         child(holdings, ADMIN).level = Level.ADMIN;
@@ -48,6 +65,36 @@ final class Rules {
         return grants;
     }
 
+    Collection<Membership> memberships() {
+        return byMember.values();
+    }
+
+    List<Membership> membersOf(String group) {
+        return byGroup.get(group);
+    }
+
+    /** See {@link RuleRows#isUpgraded}. */
+    boolean isUpgraded() {
+        return upgraded;
+    }
+
+    /** Every principal and group that is in a rule. */
+    Stream<String> names() {
+        return Streams.concat(
+                        accounts.keySet().stream(),
+                        grants.stream().map(Grant::principal),
+                        memberships().stream().flatMap(it -> Stream.of(it.group(), it.member())))
+                .distinct();
+    }
+
+    /** The principal itself, and then its groups. */
+    List<Holder> holdersFor(Principal principal) {
+        List<Holder> holders = Lists.newArrayList(new Holder(principal.name(), null));
+        byMember.get(principal.name()).forEach(it -> holders.add(new Holder(it.group(), it)));
+        principal.claimedGroups().forEach(group -> holders.add(new Holder(group, null)));
+        return holders;
+    }
+
     /** Roughly what the grants take on every node's heap. */
     long weight() {
         return grants.stream().mapToLong(Rules::weightOf).sum();
@@ -59,20 +106,24 @@ final class Rules {
         return 400L * (scope.namespace().size() + 2) + 8 * chars;
     }
 
-    boolean allows(String principal, Level needed, Scope target) {
-        return allowing(principal, needed, target) != null;
+    boolean allows(Principal principal, Level needed, Scope target) {
+        return holderOf(principal, needed, target) != null;
     }
 
     /** The names directly in a namespace that lead to a principal's grants, or null if it may read all of them. */
     @Nullable
-    Set<String> visibleIn(String principal, Scope namespace, boolean ofTables) {
-        Holding holding = allowing(principal, Level.NONE, namespace);
-        if (holding == null) {
-            return Set.of();
+    Set<String> visibleIn(Principal principal, Scope namespace, boolean ofTables) {
+        Set<String> visible = new HashSet<>();
+        for (Holder holder : holdersFor(principal)) {
+            Holding holding = allowing(holder.name(), Level.NONE, namespace);
+            if (holding != null) {
+                if (holding.level != Level.NONE) {
+                    return null;
+                }
+                visible.addAll((ofTables ? holding.tables : holding.namespaces).keySet());
+            }
         }
-        return holding.level != Level.NONE
-                ? null
-                : Collections.unmodifiableSet((ofTables ? holding.tables : holding.namespaces).keySet());
+        return visible;
     }
 
     /**
@@ -89,16 +140,22 @@ final class Rules {
             }
             basis.add(RuleRows.hasSecret(principal));
         }
-        Set<Holding> used = new LinkedHashSet<>();
+        Set<Holding> used = new HashSet<>();
+        Set<Membership> through = new LinkedHashSet<>();
         for (Grant need : needs) {
-            Holding holding = allowing(principal.name(), need.level(), need.scope());
-            if (holding == null) {
+            Holder holder = holderOf(principal, need.level(), need.scope());
+            if (holder == null) {
                 throw new Rejection(Problem.FORBIDDEN, need.describeLack());
             }
+            if (holder.through() != null) {
+                through.add(holder.through());
+            }
+            Holding holding = requireNonNull(allowing(holder.name(), need.level(), need.scope()));
             if (used.add(holding)) {
                 basis.addAll(holding.basis);
             }
         }
+        through.forEach(membership -> basis.add(membership.holds()));
         return basis;
     }
 
@@ -106,10 +163,19 @@ final class Rules {
         return require(principal, List.of(new Grant(principal.name(), level, scope)));
     }
 
+    private @Nullable Holder holderOf(Principal principal, Level needed, Scope target) {
+        for (Holder holder : holdersFor(principal)) {
+            if (allowing(holder.name(), needed, target) != null) {
+                return holder;
+            }
+        }
+        return null;
+    }
+
     /** The widest grant that is enough. To see a scope, it is also enough that it leads to a grant. */
-    private @Nullable Holding allowing(String principal, Level needed, Scope target) {
+    private @Nullable Holding allowing(String holder, Level needed, Scope target) {
         Level enough = needed == Level.NONE ? Level.READ : needed;
-        Holding at = holdings.get(principal);
+        Holding at = holdings.get(holder);
         for (String level : target.namespace()) {
             if (at == null || at.level.includes(enough)) {
                 return at;

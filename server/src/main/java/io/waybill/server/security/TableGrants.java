@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.catalog.Principal;
 import io.waybill.server.credentials.Grants;
+import io.waybill.server.credentials.Privilege;
 import io.waybill.server.security.Grant.Level;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,26 +15,33 @@ import org.apache.iceberg.catalog.TableIdentifier;
 /** Answers delegation's questions from the node's rules. */
 record TableGrants(RuleBook rules) implements Grants {
     @Override
-    public CompletableFuture<Boolean> mayWrite(Principal principal, TableIdentifier table) {
+    public CompletableFuture<Privilege> privilegeOf(Principal principal, TableIdentifier table) {
         Scope scope = scopeOf(table);
-        Function<Rules, Boolean> writes = current -> {
+        Function<Rules, Privilege> most = current -> {
             var _ = current.require(principal, Level.READ, scope);
-            return current.allows(principal.name(), Level.WRITE, scope);
+            return current.allows(principal, Level.WRITE, scope)
+                    ? Privilege.WRITE
+                    : current.allows(principal, Level.APPEND, scope) ? Privilege.APPEND : Privilege.READ;
         };
-        // To give a reader's access is to say no to writing, which takes current rules.
-        return rules.check(writes)
-                .thenCompose(
-                        yes -> yes ? completedFuture(true) : rules.current().thenApply(writes));
+        // To give less is to say no to writing, which takes current rules.
+        return rules.check(most)
+                .thenCompose(held -> held == Privilege.WRITE
+                        ? completedFuture(held)
+                        : rules.current().thenApply(most));
     }
 
     @Override
-    public CompletableFuture<?> confirm(Principal principal, TableIdentifier table, boolean writes) {
-        return rules.check(current -> current.require(principal, writes ? Level.WRITE : Level.READ, scopeOf(table)));
+    public CompletableFuture<?> confirm(Principal principal, TableIdentifier table, Privilege privilege) {
+        Level level = switch (privilege) {
+            case READ -> Level.READ;
+            case APPEND -> Level.APPEND;
+            case WRITE -> Level.WRITE;
+        };
+        return rules.check(current -> current.require(principal, level, scopeOf(table)));
     }
 
     CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
-        return rules.current()
-                .thenApply(current -> table -> current.allows(principal.name(), Level.READ, scopeOf(table)));
+        return rules.current().thenApply(current -> table -> current.allows(principal, Level.READ, scopeOf(table)));
     }
 
     private static Scope scopeOf(TableIdentifier table) {

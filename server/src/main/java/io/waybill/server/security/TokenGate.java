@@ -93,7 +93,7 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
             return principal;
         };
         return worksAlone(route, bearer.principal())
-                ? rules.checkEvenAlone(bearer.principal(), hasLeader, check)
+                ? rules.checkEvenAlone(bearer.claimed(), hasLeader, check)
                 : rules.check(check);
     }
 

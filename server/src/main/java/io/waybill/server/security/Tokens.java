@@ -26,6 +26,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -58,11 +59,17 @@ final class Tokens {
      */
     record Bearer(
             String principal,
+            List<String> groups,
             long notBeforeMillis,
             long dueAtMillis,
             long expiresAtMillis,
             @Nullable String secretMark,
-            @Nullable JWK signer) {}
+            @Nullable JWK signer) {
+        /** All that the token itself says of its principal. */
+        Principal claimed() {
+            return new Principal(principal, principal, 0, groups);
+        }
+    }
 
     record Issued(String token, Duration lifetime) {}
 
@@ -154,7 +161,7 @@ final class Tokens {
             throw ended();
         }
         Account account = rules.accounts().get(bearer.principal());
-        return account == null ? Principal.named(bearer.principal()) : account.principal();
+        return account == null ? bearer.claimed() : account.principal();
     }
 
     private Bearer verify(String text) {
@@ -167,7 +174,8 @@ final class Tokens {
             if (token.verify(new MACVerifier(derive("tokens").asBytes()))) {
                 long due = claims.getExpirationTime().toInstant().toEpochMilli();
                 long end = Objects.requireNonNullElse(claims.getLongClaim(END_CLAIM), due);
-                return new Bearer(claims.getSubject(), 0, due, end, claims.getStringClaim(SECRET_CLAIM), null);
+                return new Bearer(
+                        claims.getSubject(), List.of(), 0, due, end, claims.getStringClaim(SECRET_CLAIM), null);
             }
             throw refusal("The token's signature is wrong");
         } catch (ParseException | JOSEException | IllegalArgumentException e) {

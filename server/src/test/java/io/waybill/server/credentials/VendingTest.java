@@ -157,7 +157,7 @@ class VendingTest {
     private static Permit permit(String principal, String directory, String... namespace) {
         return new Permit(
                 Principal.named(principal),
-                true,
+                Privilege.WRITE,
                 TableIdentifier.of(Namespace.of(namespace), "t"),
                 new TableDirectories(List.of("s3://bucket/" + directory), List.of()),
                 false);

@@ -33,7 +33,8 @@ class OidcTest {
     @BeforeEach
     void start(@TempDir Path dir) throws IOException {
         published = dir.resolve("keys.json");
-        Oidc oidc = new Oidc("provider", "waybill", "sub", published.toUri().toURL(), nanos::get);
+        Oidc oidc = new Oidc(
+                "provider", "waybill", "sub", "realm.groups", published.toUri().toURL(), nanos::get);
         tokens = new Tokens("x".repeat(32), Duration.ofHours(1), () -> 0, oidc);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -14,6 +15,7 @@ import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Access that was taken away after a backup does not come back with it. */
 class RevocationsTest {
     private static final Principal ADMIN = Principal.named("admin");
+    private static final Membership ANA = new Membership("group:a", "oidc:ana");
 
     private MemoryMarks storage = new MemoryMarks();
     private Ledger ledger = new MemoryLedger(System::currentTimeMillis);
@@ -47,6 +50,73 @@ class RevocationsTest {
         assertThat(rules.accounts()).containsOnlyKeys("kept", "rotated", "lowered");
         assertThat(rules.accounts().get("kept").secret()).isEqualTo(Tokens.hash("secret"));
         assertThat(rules.accounts().get("rotated").secret()).isNotEqualTo(Tokens.hash("secret"));
+    }
+
+    @Test
+    void aRestoredClusterRepeatsEachWayOfLeavingAGroupAndALoweringFromAppend() {
+        upgrade();
+        List.of("oidc:stays", "oidc:leaves", "oidc:removed")
+                .forEach(member -> editor.join(ADMIN, new Membership("group:a", member)));
+        editor.join(ADMIN, new Membership("group:removed", "oidc:stays"));
+        List.of("group:a", "group:removed", "oidc-group:lowered", "oidc-group:removed")
+                .forEach(group -> grant(group, Level.APPEND));
+        List<Edit> backup = backUp();
+
+        editor.leave(ADMIN, new Membership("group:a", "oidc:leaves"));
+        List.of("oidc:removed", "group:removed", "oidc-group:removed").forEach(name -> editor.remove(ADMIN, name));
+        grant("oidc-group:lowered", Level.READ);
+        restore(backup);
+
+        Rules rules = book.current().join();
+        assertThat(rules.memberships()).containsExactly(new Membership("group:a", "oidc:stays"));
+        assertThat(rules.grants()).extracting(Grant::principal).containsExactly("group:a");
+    }
+
+    @Test
+    void aMembershipThatIsGivenAgainOutlivesTheNextRestore() {
+        List<Edit> empty = backUp();
+        upgrade();
+        editor.join(ADMIN, ANA);
+        editor.leave(ADMIN, ANA);
+        editor.join(ADMIN, ANA);
+        editor.remove(ADMIN, ANA.group());
+        restore(empty);
+        upgrade();
+        editor.join(ADMIN, ANA);
+
+        restore(backUp());
+
+        assertThat(book.current().join().memberships()).containsExactly(ANA);
+    }
+
+    @Test
+    void aNodeThatIsCutOffLearnsFromStorageThatAMemberHasLeft() {
+        upgrade();
+        editor.join(ADMIN, ANA);
+        grant(ANA.group(), Level.READ);
+        Ledger cutOff = new MemoryLedger(System::currentTimeMillis);
+        cutOff.propose(new Command(null, List.of(), backUp())).join();
+        Revocations notices = new Revocations(cutOff, storage);
+        Rules known = book.current().join();
+        assertThat(notices.hasMissedOne(Principal.named(ANA.member()), known, false))
+                .isFalse();
+
+        editor.leave(ADMIN, ANA);
+
+        assertThat(notices.hasMissedOne(Principal.named(ANA.member()), known, true))
+                .isTrue();
+    }
+
+    @Test
+    void noRuleThatAnOlderNodeWouldMisreadIsStoredBeforeEveryNodeIsUpgraded() {
+        assertThatThrownBy(() -> editor.join(ADMIN, ANA)).hasMessageContaining("once every member");
+        assertThatThrownBy(() -> grant("oidc-group:a", Level.READ)).hasMessageContaining("once every member");
+        assertThatThrownBy(() -> grant("oidc:ana", Level.APPEND)).hasMessageContaining("once every member");
+        assertThat(book.current().join().isUpgraded()).isFalse();
+
+        upgrade();
+
+        assertThat(book.current().join().isUpgraded()).isTrue();
     }
 
     @Test
@@ -107,7 +177,7 @@ class RevocationsTest {
 
         restore(backUp());
 
-        assertThat(book.current().join().allows("etl", Level.WRITE, Scope.CATALOG))
+        assertThat(book.current().join().allows(Principal.named("etl"), Level.WRITE, Scope.CATALOG))
                 .isTrue();
     }
 
@@ -239,6 +309,13 @@ class RevocationsTest {
         old.set(ADMIN, new Grant("etl", onOld, Scope.CATALOG));
         ledger.propose(Takeover.of(ledger)).join();
         return List.copyOf(book.current().join().grants());
+    }
+
+    /** The first round records what the node knows, and the second raises the format. */
+    private void upgrade() {
+        ClusterFormat format = new ClusterFormat(ledger, "n1", ClusterFormat.NEWEST);
+        format.negotiate(Set.of("n1"));
+        format.negotiate(Set.of("n1"));
     }
 
     private void addWriter(String name) {

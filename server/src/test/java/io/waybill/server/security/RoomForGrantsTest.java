@@ -35,8 +35,8 @@ class RoomForGrantsTest {
         editor.set(OWNER, new Grant("oidc:0", Level.WRITE, TABLE));
         editor.set(OWNER, new Grant("oidc:1", Level.NONE, TABLE));
         Rules now = rules.current().join();
-        assertThat(now.allows("oidc:new", Level.READ, TABLE)).isTrue();
-        assertThat(now.allows("oidc:0", Level.WRITE, TABLE)).isTrue();
-        assertThat(now.allows("oidc:1", Level.READ, TABLE)).isFalse();
+        assertThat(now.allows(Principal.named("oidc:new"), Level.READ, TABLE)).isTrue();
+        assertThat(now.allows(Principal.named("oidc:0"), Level.WRITE, TABLE)).isTrue();
+        assertThat(now.allows(Principal.named("oidc:1"), Level.READ, TABLE)).isFalse();
     }
 }

@@ -74,6 +74,11 @@ public interface Change {
         var _ = own.get();
     }
 
+    /** Refuses it unless each of its snapshots adds data files and does nothing else. Call it once it is prepared or applied. */
+    default void requireOnlyNewData(Draft draft) {
+        throw AppendOnly.refusal("is not an append");
+    }
+
     /** Whether the reply names the new version's metadata file, so that it must have one. */
     default boolean needsFile() {
         return true;

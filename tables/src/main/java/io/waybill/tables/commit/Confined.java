@@ -19,10 +19,21 @@ import org.jspecify.annotations.Nullable;
  * A change by a principal whose grants may not cover other tables, and who must not reach them through a location.
  *
  * @param homeOf the territory that the catalog allots to a new table
+ * @param appendsOnly whether its grant allows nothing but appends
  */
-public record Confined(Change change, Function<TableMetadata, Territory> homeOf) implements Change {
+public record Confined(Change change, Function<TableMetadata, Territory> homeOf, boolean appendsOnly)
+        implements Change {
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
+        AppendOnly limit = appendsOnly ? new AppendOnly(draft, updates()) : null;
+        applyInTerritory(draft, uploads);
+        if (limit != null) {
+            limit.requireBranchesOnlyGrew(draft);
+            change.requireOnlyNewData(draft);
+        }
+    }
+
+    private void applyInTerritory(Draft draft, Uploads uploads) {
         TableMetadata before = draft.isNew() ? null : draft.definition().metadata();
         Supplier<Territory> territory = () -> {
             TableMetadata after = draft.definition().metadata();
@@ -67,6 +78,10 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf)
     @Override
     public void prepare(Draft likelyBase) {
         change.prepareWithin(likelyBase);
+        if (appendsOnly) {
+            var _ = new AppendOnly(likelyBase, updates());
+            change.requireOnlyNewData(likelyBase);
+        }
     }
 
     @Override

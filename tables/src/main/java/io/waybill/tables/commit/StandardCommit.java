@@ -222,6 +222,11 @@ public final class StandardCommit implements Change {
         apply(draft, uploads, own);
     }
 
+    @Override
+    public void requireOnlyNewData(Draft draft) {
+        sent.values().forEach(snapshot -> snapshot.requireOnlyNewData(draft, parentInRequest(snapshot)));
+    }
+
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {
         Set<String> overtaken = overtakenBranches(draft);
         // A commit that brings checks has read the table, however far they let it move.

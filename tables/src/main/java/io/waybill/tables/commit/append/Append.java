@@ -168,6 +168,10 @@ public final class Append implements Change {
         requireNonNull(written).get().files.added().forEach(territory::require);
     }
 
+    /** The catalog builds its snapshot, of nothing but new data files. */
+    @Override
+    public void requireOnlyNewData(Draft draft) {}
+
     private void checkRequirements(Draft draft) {
         request.requirements().check(draft).forEach(assertion -> {
             throw Requirements.failed(assertion, draft, "");

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
+import io.waybill.tables.commit.AppendOnly;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.compat.EagerExpiry;
@@ -56,6 +57,9 @@ public final class SentSnapshot {
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
+
+    /** The last inspection that passed {@link #requireOnlyNewData}. */
+    private @Nullable Once<Delta> onlyAddsData;
 
     /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
     private boolean missesDeletes;
@@ -458,6 +462,18 @@ public final class SentSnapshot {
             Refusal.orNone(() -> List.of(inspect(draft.lineage(), parentInRequest)))
                     .forEach(read -> read.requireFilesIn(territory, KnownDirectories.before(draft), manifests));
             asOrphan(draft.lineage(), parentInRequest).forEach(it -> it.requirePresumedFilesIn(territory));
+        }
+    }
+
+    /** Refuses it unless its files show that it only adds data. */
+    public void requireOnlyNewData(Draft draft, @Nullable SentSnapshot parentInRequest) {
+        if (sent.keyId() != null) {
+            throw AppendOnly.refusal("is encrypted, and so cannot be checked");
+        }
+        Delta read = inspect(draft.lineage(), parentInRequest);
+        if (!Objects.equals(delta, onlyAddsData)) {
+            KeptFiles.require(read, draft.definition(), manifests);
+            onlyAddsData = delta;
         }
     }
 

@@ -1,0 +1,240 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.ManifestWriter;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the catalog takes from a principal whose grant allows only appends. */
+class AppendOnlyTest extends OnOneTable {
+    private static final Clearance APPENDER = new Clearance(
+            List.of(), true, null, true, null, Map.of(List.of("db", NAME.name()), Clearance.Proviso.ONLY_APPENDS));
+
+    private DataFile first;
+
+    @BeforeEach
+    void fill() {
+        table.updateProperties()
+                .set("write.data.path", catalog.warehouse + "/data")
+                .set("commit.manifest.min-count-to-merge", "2")
+                .commit();
+        first = newFile();
+        table.newAppend().appendFile(first).commit();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void appendsLandThoughTheyMergeManifestsOrAreRebased(int formatVersion) {
+        recreate(formatVersion);
+        fill();
+        if (formatVersion > 1) {
+            table.newRowDelta().addDeletes(newDeletes()).commit();
+        }
+        Prepared overtaken = Prepared.of(table, this::append);
+        Prepared merging = Prepared.of(table, this::append).then(this::append);
+        assertThat(merging.snapshot().dataManifests(table.io())).hasSize(1);
+
+        TestCatalog.metadata(send(merging.request()));
+        TestCatalog.metadata(send(overtaken.request()));
+        assertThat(send(Operation.APPEND, appendOf(newFile())).status()).isEqualTo(200);
+
+        table.refresh();
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "5");
+    }
+
+    @Test
+    void anAppendMayStartABranchBeStagedOrBringItsOwnStatistics() {
+        for (Consumer<Table> change : List.<Consumer<Table>>of(
+                it -> it.newAppend().appendFile(newFile()).toBranch("audit").commit(),
+                it -> it.newAppend().appendFile(newFile()).stageOnly().commit(),
+                it -> {
+                    append(it);
+                    setStatistics(it);
+                })) {
+            TestCatalog.metadata(send(Prepared.of(table, change).request()));
+            table.refresh();
+        }
+        assertThat(table.snapshots()).hasSize(4);
+    }
+
+    @Test
+    void noOtherChangeOfMetadataLandsAloneOrBesideAnAppend() {
+        long old = table.currentSnapshot().snapshotId();
+        append(table);
+
+        for (Consumer<Table> change : List.<Consumer<Table>>of(
+                it -> it.updateProperties().set("a", "b").commit(),
+                it -> it.updateSchema().addColumn("more", Types.LongType.get()).commit(),
+                it -> it.manageSnapshots().rollbackTo(old).commit(),
+                it -> it.manageSnapshots().createTag("tag", old).commit(),
+                it -> it.manageSnapshots().setMaxSnapshotAgeMs("main", 1).commit(),
+                it -> it.expireSnapshots()
+                        .expireSnapshotId(old)
+                        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                        .commit(),
+                this::setStatistics)) {
+            assertRefused(Prepared.of(table, change).request(), "has the update");
+            assertRefused(Prepared.of(table, change).then(this::append).request(), "has the update");
+        }
+    }
+
+    @Test
+    void anAppendCannotSetItsBranchsRetention() {
+        ObjectNode request = Prepared.of(
+                        table,
+                        it -> it.newAppend()
+                                .appendFile(newFile())
+                                .toBranch("audit")
+                                .commit())
+                .request();
+        ((ObjectNode) request.findParent("ref-name")).put("max-snapshot-age-ms", 1);
+
+        assertRefused(request, "retention of audit");
+    }
+
+    @Test
+    void deletionsAreRefusedWhateverTheirSummarySays() {
+        assertRefused(
+                Prepared.of(table, it -> it.newDelete().deleteFile(first).commit())
+                        .request(),
+                "removes");
+
+        ObjectNode disguised = Prepared.of(
+                        table, it -> it.newRowDelta().addDeletes(newDeletes()).commit())
+                .request();
+        snapshotIn(disguised).putObject("summary").put("operation", "append");
+        assertRefused(disguised, "adds a delete file");
+    }
+
+    @Test
+    void anOverwriteThatOnlyAddsRowsLands() {
+        ObjectNode overwrite = Prepared.of(table, this::append).request();
+        snapshotIn(overwrite).withObjectProperty("summary").put("operation", "overwrite");
+
+        assertThat(send(overwrite).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aSnapshotWithoutAParentCannotReplaceTheTablesRows() {
+        ObjectNode request = Prepared.of(table, it -> {
+                    var ops = ((HasTableOperations) it).operations();
+                    ops.commit(
+                            ops.current(),
+                            TableMetadata.buildFrom(ops.current())
+                                    .removeRef("main")
+                                    .build());
+                    append(it);
+                })
+                .request();
+        ((ArrayNode) request.get("updates")).remove(0);
+        snapshotIn(request).withObjectProperty("summary").put("operation", "overwrite");
+
+        assertRefused(request, "replaces the history of main");
+    }
+
+    @Test
+    void aRewrittenManifestMustDescribeEachFileAsBefore() throws IOException {
+        for (UnaryOperator<DataFiles.Builder> edit : List.<UnaryOperator<DataFiles.Builder>>of(
+                it -> it.withMetrics(metrics(8)), it -> it.withRecordCount(0), it -> it.withFileSizeInBytes(99))) {
+            assertRefused(
+                    relisted(edit.apply(DataFiles.builder(table.spec()).copy(first))
+                            .build()),
+                    "redescribes");
+        }
+        assertThat(send(relisted(first)).status()).isEqualTo(200);
+    }
+
+    /** A snapshot whose only manifest has this entry in place of the first file's. */
+    private ObjectNode relisted(DataFile file) throws IOException {
+        Snapshot head = table.currentSnapshot();
+        ManifestWriter<DataFile> writer = ManifestFiles.write(
+                2,
+                table.spec(),
+                table.io().newOutputFile(table.location() + "/metadata/" + catalog.newKey() + ".avro"),
+                null);
+        try (writer) {
+            writer.existing(file, head.snapshotId(), head.sequenceNumber(), head.sequenceNumber());
+        }
+        ManifestFile old = head.allManifests(table.io()).getFirst();
+        return Prepared.of(
+                        table,
+                        it -> it.rewriteManifests()
+                                .deleteManifest(old)
+                                .addManifest(writer.toManifestFile())
+                                .commit())
+                .request();
+    }
+
+    private void append(Table to) {
+        to.newAppend().appendFile(newFile()).commit();
+    }
+
+    private void setStatistics(Table of) {
+        of.updateStatistics()
+                .setStatistics(
+                        new GenericStatisticsFile(of.currentSnapshot().snapshotId(), catalog.touch(), 1, 1, List.of()))
+                .commit();
+    }
+
+    private DataFile newFile() {
+        return DataFiles.builder(table.spec())
+                .withPath(catalog.touch())
+                .withFileSizeInBytes(1)
+                .withMetrics(metrics(7))
+                .build();
+    }
+
+    private DeleteFile newDeletes() {
+        return FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(catalog.touch())
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+    }
+
+    private static Metrics metrics(long id) {
+        var bounds = Map.of(1, Conversions.toByteBuffer(Types.LongType.get(), id));
+        return new Metrics(1L, null, Map.of(1, 1L), Map.of(1, 0L), null, bounds, bounds);
+    }
+
+    private void assertRefused(ObjectNode request, String reason) {
+        String before = catalog.load(NAME.name()).metadataFileLocation();
+        assertThat(TestCatalog.text(send(request))).contains("ForbiddenException", reason);
+        assertThat(catalog.load(NAME.name()).metadataFileLocation()).isEqualTo(before);
+    }
+
+    private Reply send(ObjectNode commit) {
+        return send(Operation.COMMIT_TABLE, commit);
+    }
+
+    private Reply send(Operation operation, ObjectNode body) {
+        Caller caller = catalog.caller("appender", catalog.newKey(), null).with(APPENDER);
+        return catalog.owner.handle(catalog.request(operation, NAME.name(), body.toString(), caller));
+    }
+}
