@@ -84,7 +84,7 @@ public final class BackupCommands {
         NodeConfig node = NodeConfig.load(config, System.getenv());
         String source = backup == null ? "the archive" : backup.toString();
         String done = "Restored " + source + " into " + node.dataDirectory()
-                + ". The new cluster deletes no files, and archives nothing, until you run `waybill cluster take-over`.";
+                + ". The new cluster deletes no files until you run `waybill cluster take-over`.";
         try {
             if (archive == null) {
                 Node.restore(node, requireNonNull(backup));

@@ -83,15 +83,15 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     public static void restore(RestoreRequest request, RaftConfig config, Restore.Observer observer) {
         ArchiveConfig archive = config.archive();
         checkArgument(archive != null, "These settings name no archive. Set archive.location");
-        long cluster = DataDirectory.newCluster();
+        boolean isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
+        long cluster = isDrill ? DataDirectory.newDrill() : DataDirectory.newCluster();
         TakeoverFence fence = new TakeoverFence(config, () -> cluster, _ -> {});
         found(config, cluster, store -> {
-            Restore restore = new Restore(archive.storage(), request, fence::isReplaced);
+            Restore restore = new Restore(archive.storage(), config.marks(), request, fence::isReplaced);
             request.progress().accept("Restoring cluster " + restore.cluster());
             if (request.fencing() == RestoreRequest.Fencing.IF_STOPPED) {
                 fence.requireOthersStopped();
             }
-            boolean isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
             restore.into(store, isDrill ? () -> {} : () -> fence.replace(restore.cluster()), observer);
         });
     }

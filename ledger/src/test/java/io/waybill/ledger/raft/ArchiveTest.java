@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -15,11 +16,13 @@ import io.waybill.ledger.raft.archive.ArchiveConfig;
 import io.waybill.ledger.raft.archive.Restore;
 import io.waybill.ledger.raft.archive.RestoreRequest;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What real clusters ship to the archive through faults, and what a restore makes of it. */
 class ArchiveTest {
@@ -208,7 +213,7 @@ class ArchiveTest {
                 .actual()
                 .getMessage();
         assertThat(old.marks.list("replaced/")).isEmpty();
-        Instant advised = Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+        Instant advised = advisedBy(refusal);
         assertThat(drill(advised).rows).containsExactly("first");
         String chunk = names(".sst.").getFirst();
         archive.stored.remove(chunk);
@@ -247,22 +252,152 @@ class ArchiveTest {
     }
 
     @Test
-    void aRestoredClusterShipsOnlyAfterItsTakeoverAndInTimePrunesTheOneItReplaced() {
+    void aRestoredClusterShipsBeforeItsTakeoverAndInTimePrunesTheOneItReplaced() {
         settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
-        TestCluster old = cluster(1).startAll();
-        writeAndArchive(old, "n1", "old");
-        old.crash("n1");
+        TestCluster old = lostClusterWith("old");
         Set<String> olds = Set.copyOf(archive.stored.keySet());
+        time.skip(Duration.ofMinutes(2));
         TestCluster restored = successorOf(old);
         restore(restored, null, null, Fencing.IF_STOPPED);
         writeAndArchive(restored.startAll(), "n1", "new");
-        assertThat(archive.stored.keySet()).isEqualTo(olds);
 
-        restored.node("n1").takeOver(false);
-        restored.node("n1").archived().join();
-        assertThat(archive.stored.keySet()).containsAll(olds);
         assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).contains("old", "new");
+        assertThat(archive.stored.keySet()).containsAll(olds);
         passTimeUntil(restored, () -> olds.stream().noneMatch(archive.stored::containsKey));
+    }
+
+    @Test
+    void aRestoredNodeUploadsItsFirstCheckpointBeforeTheOthersHaveCopiedIt() {
+        TestCluster old = lostClusterWith("old");
+        TestCluster restored = successorOf(old, 3);
+        restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+        restored.start("n1");
+        time.hurryUntil(() -> names("/checkpoints/").size() == 2);
+        restored.start("n2");
+        restored.start("n3");
+        Command lost = TestCluster.claim(1, time.instant().minusSeconds(600));
+        assertThat(restored.awaitReady().node("n2").propose(lost).join()).isInstanceOf(Verdict.Expired.class);
+        writeAndArchive(restored, "n2", "new");
+        restored.close();
+
+        TestCluster again = successorOf(old);
+        assertThat(restore(again, null, null, Fencing.NONE).rows).contains("old", "new");
+        assertThat(names("/checkpoints/")).hasSize(2);
+        assertThat(again.startAll().node("n1").propose(lost).join()).isInstanceOf(Verdict.Expired.class);
+    }
+
+    @Test
+    void aClusterThatIsRestoredFromABackupShipsBeforeItsTakeover() {
+        TestCluster old = cluster(1);
+        old.tuning = config -> config;
+        old.startAll().write("n1", "old");
+        old.node("n1").backup(root.resolve("backup"));
+        TestCluster restored = cluster(1);
+        RaftLedger.restore(root.resolve("backup"), restored.config("n1"));
+        writeAndArchive(restored.startAll(), "n1", "new");
+
+        assertThat(drill(null).rows).contains("old", "new");
+    }
+
+    @Test
+    void aDrillShipsOnlyIfItTakesOver() {
+        TestCluster old = lostClusterWith("old");
+        TestCluster drill = successorOf(old, 3);
+        restore(drill, null, null, Fencing.NONE);
+        writeAndArchive(drill.startAll(), "n2", "new");
+        assertThat(names("clusters/")).hasSize(1);
+
+        time.hurry(CompletableFuture.runAsync(() -> drill.node("n2").takeOver(true)));
+        drill.node("n2").archived().join();
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).contains("old", "new");
+    }
+
+    @Test
+    void aSuccessorThatWasLostDuringItsFirstCheckpointIsNotPassedOverInSilence() {
+        TestCluster old = lostClusterWith("old");
+        String id = names("clusters/").getFirst().substring("clusters/".length());
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+        archive.swallows = name -> name.contains("/checkpoints/");
+        restored.startAll().write("n1", "lost");
+        await().until(() -> names("clusters/").size() == 2);
+        assertThat(restored.node("n1").archived()).isNotDone();
+        restored.close();
+
+        assertThatThrownBy(() -> restore(successorOf(old), null, null, Fencing.NONE))
+                .hasMessageContainingAll("--cluster", "what it committed cannot be restored");
+        assertThat(restore(successorOf(old), id, null, Fencing.NONE).rows).containsExactly("old");
+    }
+
+    @Test
+    void anArchiveThatLacksItsLastSegmentIsRefusedUntilItArrivesOrIsGivenUp() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "first");
+        List<String> arrived = names("/log/");
+        long between = old.node("n1").now();
+        await().until(() -> old.node("n1").now() > between);
+        writeAndArchive(old, "n1", "last");
+        old.crash("n1");
+        Map<String, byte[]> whole = Map.copyOf(archive.stored);
+        names("/log/").stream().filter(name -> !arrived.contains(name)).forEach(archive.stored::remove);
+
+        String refusal = assertThatThrownBy(() -> restore(successorOf(old), null, null, Fencing.EVEN_IF_RUNNING))
+                .hasMessageContaining("has lost its end")
+                .actual()
+                .getMessage();
+
+        assertThat(old.marks.list("replaced/")).isEmpty();
+        assertThat(restore(successorOf(old), null, advisedBy(refusal), Fencing.NONE).rows)
+                .containsExactly("first");
+        archive.stored.putAll(whole);
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).containsExactly("first", "last");
+    }
+
+    @Test
+    void aCommandIsShippedButDoesNotCountAsArchivedWhileItsReceiptIsRefused() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "first");
+        old.marks.beforeWrite = name -> checkState(!name.startsWith("archived/"), "Refused");
+        old.write("n1", "second");
+        CompletableFuture<Void> archived = old.node("n1").archived();
+
+        await().until(() -> drill(null).rows.contains("second"));
+        assertThat(archived).isNotDone();
+        old.marks.beforeWrite = _ -> {};
+        archived.join();
+    }
+
+    /** The first node is alone for long enough to ship, at which time it cannot know that the archive's end is lost history. */
+    @ParameterizedTest
+    @ValueSource(longs = {8, Long.MAX_VALUE})
+    void afterEveryDiskGoesBackTheArchiveFollowsTheHistoryThatWentOn(long checkpointBytes) throws IOException {
+        TestCluster old = cluster(3);
+        old.tuning = config -> config.archive(settings).withoutDiskGuard();
+        writeAndArchive(old.startAll(), "n1", "before");
+        List<String> ids = old.ids();
+        old.node("n1").membership().moveLeader("n1");
+        for (String id : ids) {
+            old.awaitMarkOf(id);
+            TestCluster.copy(old.directory(id), root.resolve(id));
+        }
+        IntStream.range(0, 50).forEach(i -> old.write("n1", "forgotten" + i));
+        old.node("n1").archived().join();
+        old.close();
+        for (String id : ids) {
+            DiskFaults.rollBack(old.directory(id), root.resolve(id));
+        }
+        settings = new ArchiveConfig(archive, RETENTION, checkpointBytes);
+        CompletableFuture<String> listed = new CompletableFuture<>();
+        archive.beforeList = listed::complete;
+        old.start("n1");
+        time.hurry(listed);
+        old.start("n2");
+        old.start("n3");
+        old.awaitReady().node("n1").membership().moveLeader("n1");
+
+        writeAndArchive(old, "n1", "instead");
+
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).containsExactly("before", "instead");
     }
 
     @Test
@@ -304,9 +439,24 @@ class ArchiveTest {
         return cluster;
     }
 
-    /** A cluster of one voter on the same warehouse. */
+    private TestCluster lostClusterWith(String row) {
+        TestCluster lost = cluster(1).startAll();
+        writeAndArchive(lost, "n1", row);
+        lost.crash("n1");
+        return lost;
+    }
+
+    private static Instant advisedBy(String refusal) {
+        return Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
+    }
+
     private TestCluster successorOf(TestCluster old) {
-        TestCluster next = cluster(1);
+        return successorOf(old, 1);
+    }
+
+    /** A cluster on the same warehouse. */
+    private TestCluster successorOf(TestCluster old, int voters) {
+        TestCluster next = cluster(voters);
         next.tuning = config -> new RaftConfig(config.self(), config.founders(), config.directory(), old.marks)
                 .clock(config.clock())
                 .patience(config.patience())

@@ -7,7 +7,9 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.archive.Piece.Checkpoint;
 import io.waybill.ledger.raft.archive.Piece.Segment;
+import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -21,6 +23,7 @@ import java.util.zip.CRC32C;
 record Archive(MarkStore storage, String cluster) {
 
     private static final String CLUSTERS = "clusters/";
+    private static final int FOLDERS_AT_ONCE = 32;
     private static final byte FORMAT = 1;
     private static final int TRAILER_BYTES = 1 + Integer.BYTES;
 
@@ -47,6 +50,22 @@ record Archive(MarkStore storage, String cluster) {
 
     List<Segment> segments() {
         return pieces(Segment.FOLDER, Segment::parse);
+    }
+
+    /**
+     * The segments from the folder of one index on. A day has too many for one listing, whose pages come in turn. No folder of
+     * a whole log is empty, so it stops at a long row of empty ones that lies past the furthest index that is known.
+     */
+    List<Segment> segmentsFrom(long index, long furthestKnown) {
+        List<Segment> all = new ArrayList<>();
+        for (long folder = Segment.folderOf(index); ; folder += FOLDERS_AT_ONCE) {
+            int before = all.size();
+            Marks.atOnce(LongStream.range(folder, folder + FOLDERS_AT_ONCE).boxed(), this::segmentsIn)
+                    .forEach(all::addAll);
+            if (all.size() == before && folder > Segment.folderOf(furthestKnown)) {
+                return all.stream().sorted(Piece.IN_ORDER).toList();
+            }
+        }
     }
 
     List<Segment> segmentsIn(long folder) {

@@ -25,6 +25,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,8 @@ public final class Archiver implements AutoCloseable {
     /** Whether a checkpoint is due is asked of storage this many times between two, by bytes and by age. */
     private static final int LOOKS_PER_CHECKPOINT = 8;
 
+    private static final int RECEIPTS_AT_ONCE = 8;
+
     private final RaftConfig config;
     private final DataDirectory directory;
     private final Store store;
@@ -59,6 +62,8 @@ public final class Archiver implements AutoCloseable {
     private final Leadership leadership;
     private final ApplyLag applyLag;
     private final Watermark watermark;
+    private final Receipts receipts;
+    private final Semaphore receiptSlots = new Semaphore(RECEIPTS_AT_ONCE);
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
             2, Thread.ofPlatform().daemon().name("archive-", 0).factory());
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
@@ -87,6 +92,7 @@ public final class Archiver implements AutoCloseable {
         this.leadership = leadership;
         this.applyLag = applyLag;
         this.watermark = new Watermark(config.patience());
+        this.receipts = new Receipts(config.marks(), config.self().id());
     }
 
     /** @param isReplaced asks storage whether the cluster with an id has been fenced for good */
@@ -140,10 +146,10 @@ public final class Archiver implements AutoCloseable {
         var _ = Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(2));
     }
 
-    /** A restored cluster ships nothing until its takeover, so that a drill leaves nothing to be restored by mistake. */
+    /** A drill ships nothing unless it takes over, so that it leaves nothing to be restored by mistake. */
     private boolean isOn() {
-        long restoredAt = store.restoredAtMillis();
-        return config.archive() != null && (restoredAt == 0 || Takeover.isRecorded(store.rows(), restoredAt));
+        return config.archive() != null
+                && (!directory.isDrill() || Takeover.isRecorded(store.rows(), store.restoredAtMillis()));
     }
 
     private void hear(String from, Progress progress) {
@@ -162,13 +168,15 @@ public final class Archiver implements AutoCloseable {
             firstMillis = store.appliedIndex() == 0 ? 0 : store.appliedMillis();
         }
         LogId applied = applyLag.applied();
-        if (store.appliedIndex() == 0 || !isOnDuty(superiorShippedAt) || !isOn()) {
+        // A restored store does not wait for its first entry, so its checkpoint goes up while the other nodes copy it.
+        boolean isEmpty = store.appliedIndex() == 0 && store.restoredAtMillis() == 0;
+        if (isEmpty || !isOnDuty(superiorShippedAt) || !isOn()) {
             shipper = null;
             needsCheckpoint = false;
             return PAUSE;
         }
         LogShipper current = shipper;
-        if (current == null || current.isCutOff()) {
+        if (current == null || current.isCutOff(applied)) {
             current = LogShipper.resume(archive(settings), engine, applied, bytesSinceLook::addAndGet);
             shipper = current;
             needsCheckpoint = current == null;
@@ -177,16 +185,32 @@ public final class Archiver implements AutoCloseable {
             announce(Progress.NONE);
             return RETRY_PAUSE;
         }
-        long before = watermark.known().stored();
+        Piece before = current.end();
         Progress progress;
         try {
-            progress = current.ship(applied.getIndex());
+            progress = current.ship(applied);
         } catch (RuntimeException e) {
             shipper = null; // Another node may move the archive's end before this one reaches it again.
             throw e;
         }
-        announce(progress);
-        return progress.stored() > before && progress.covered() < applied.getIndex() ? Duration.ZERO : PAUSE;
+        announceOnceReceipted(current.end(), progress);
+        return !current.end().equals(before) && progress.covered() < applied.getIndex() ? Duration.ZERO : PAUSE;
+    }
+
+    /** The next segment does not wait for this, and its receipt stands in for one that is slow or fails. */
+    private void announceOnceReceipted(Piece end, Progress progress) {
+        if (receiptSlots.tryAcquire()) {
+            Engine.THREADS.execute(() -> {
+                try {
+                    receipts.leave(DataDirectory.name(directory.cluster()), end);
+                    announce(progress);
+                } catch (RuntimeException e) {
+                    complain(e);
+                } finally {
+                    receiptSlots.release();
+                }
+            });
+        }
     }
 
     private Duration shipCheckpoint(ArchiveConfig settings, Predicate<String> isReplaced) throws IOException {
@@ -208,7 +232,10 @@ public final class Archiver implements AutoCloseable {
                     - settings.retention().toMillis()
                     - Standstills.millisWithin(store.rows(), settings.retention(), now);
             Pruner.prune(archive, keepFrom);
-            Pruner.pruneReplaced(archive, keepFrom, isReplaced);
+            // A first checkpoint has the time of the restore point, and the operator may yet choose another.
+            if (store.restoredAtMillis() <= keepFrom) {
+                Pruner.pruneReplaced(archive, keepFrom, isReplaced);
+            }
         }
         lookedAtMillis = now;
         bytesSinceLook.set(0);
@@ -237,6 +264,12 @@ public final class Archiver implements AutoCloseable {
         return new Archive(settings.storage(), DataDirectory.name(directory.cluster()));
     }
 
+    private void complain(Exception failure) {
+        if (!threads.isShutdown() && complaints.tryAcquire()) {
+            LOG.warn("Cannot keep the archive up to date, and will try again: {}", failure.toString());
+        }
+    }
+
     /** Runs a step after a pause, and again after each pause that it returns. A failure never halts the node. */
     private void repeat(Callable<Duration> step, Duration afterFailure, Duration pause) {
         Runnable once = () -> {
@@ -244,9 +277,7 @@ public final class Archiver implements AutoCloseable {
             try {
                 next = step.call();
             } catch (Exception e) {
-                if (!threads.isShutdown() && complaints.tryAcquire()) {
-                    LOG.warn("Cannot keep the archive up to date, and will try again: {}", e.toString());
-                }
+                complain(e);
             } finally {
                 repeat(step, afterFailure, next); // Once this is closed, the executor refuses, which ends the loop.
             }

@@ -3,12 +3,15 @@ package io.waybill.ledger.raft.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.alipay.sofa.jraft.entity.LogId;
+import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.archive.Piece.Checkpoint;
 import io.waybill.ledger.raft.archive.Piece.Segment;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -20,23 +23,54 @@ import java.util.stream.Stream;
  */
 record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later) {
 
-    /** Plans a restore to a time, or to the archive's end if that is earlier. */
-    static Chain to(long untilMillis, Archive archive) {
+    /**
+     * Plans a restore to a time, or to the archive's end if that is earlier.
+     *
+     * @param marks the warehouse's, which hold the {@link Receipts}
+     */
+    static Chain to(long untilMillis, Archive archive, MarkStore marks) {
+        return among(it -> it.timeMillis() <= untilMillis, untilMillis, archive, marks);
+    }
+
+    /** The same again from this chain's checkpoint, with what has been shipped since. */
+    Chain renewed(long untilMillis, Archive archive, MarkStore marks) {
+        return among(checkpoint::equals, untilMillis, archive, marks);
+    }
+
+    private static Chain among(Predicate<Checkpoint> mayBegin, long untilMillis, Archive archive, MarkStore marks) {
+        // A cluster that still runs writes a receipt after its piece, so the receipts are read first.
+        Optional<Piece> receipted = Receipts.last(marks, archive.cluster());
         List<Checkpoint> all = archive.checkpoints();
         checkArgument(!all.isEmpty(), "The archive has no checkpoint of cluster %s", archive.cluster());
-        List<Checkpoint> early =
-                all.stream().filter(it -> it.timeMillis() <= untilMillis).toList();
+        List<Checkpoint> early = all.stream().filter(mayBegin).toList();
         checkArgument(
                 !early.isEmpty(),
                 "The archive of cluster %s goes back only to %s",
                 archive.cluster(),
                 Instant.ofEpochMilli(all.getFirst().timeMillis()));
-        return from(early, untilMillis, archive);
+        // The newest checkpoint may be of a history that all disks forgot, so the log is listed from the one before.
+        List<Checkpoint> bases = early.subList(Math.max(0, early.size() - 2), early.size());
+        List<Segment> log = archive.segmentsFrom(
+                Math.min(
+                        bases.getFirst().last().getIndex(),
+                        bases.getLast().last().getIndex()),
+                receipted.orElse(all.getLast()).last().getIndex());
+        Piece end = Stream.<Piece>concat(all.stream(), log.stream())
+                .max(Piece.IN_ORDER)
+                .orElseThrow();
+        Piece stored = receipted.orElse(end);
+        if (stored.last().compareTo(end.last()) > 0 && untilMillis > end.timeMillis()) {
+            throw new DamagedArchiveException(
+                    "The archive has lost its end: it lacks %s, which the cluster stored at %s. If it is a replica, let it catch up.%s"
+                            .formatted(
+                                    archive.path(stored.name()),
+                                    Instant.ofEpochMilli(stored.timeMillis()),
+                                    remedy(end)));
+        }
+        return walk(bases, log, untilMillis, archive);
     }
 
-    /** The same from the newest of some checkpoints that will do. */
-    static Chain from(List<Checkpoint> checkpoints, long untilMillis, Archive archive) {
-        List<Segment> log = archive.segments();
+    private static Chain walk(List<Checkpoint> checkpoints, List<Segment> log, long untilMillis, Archive archive) {
         List<Segment> later =
                 log.stream().filter(it -> it.timeMillis() > untilMillis).toList();
         Checkpoint newest = checkpoints.getLast();
@@ -66,10 +100,14 @@ record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later)
     private static DamagedArchiveException gapBefore(Segment segment, Stream<Piece> all, Archive archive) {
         String remedy = all.filter(piece -> piece.last().compareTo(segment.after()) < 0)
                 .max(Piece.IN_ORDER)
-                .map(piece -> " The last piece before it is %s. To give up all that came later, restore with --to %s"
-                        .formatted(piece.name(), Instant.ofEpochMilli(piece.timeMillis())))
+                .map(Chain::remedy)
                 .orElse("");
         return new DamagedArchiveException("The archive has a gap: no piece ends with entry %d, which %s follows.%s"
                 .formatted(segment.after().getIndex(), archive.path(segment.name()), remedy));
+    }
+
+    private static String remedy(Piece before) {
+        return " The last piece before it is %s. To give up all that came later, restore with --to %s"
+                .formatted(before.name(), Instant.ofEpochMilli(before.timeMillis()));
     }
 }

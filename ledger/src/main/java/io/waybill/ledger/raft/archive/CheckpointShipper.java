@@ -40,6 +40,8 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointShipper.class);
     private static final int UPLOADS_AT_ONCE = 4;
+    /** Nothing is archived, and so no expiry is confirmed, until the first checkpoint is stored. */
+    private static final int FIRST_UPLOADS_AT_ONCE = 16;
 
     /** Age counts as well as bytes, since nothing is pruned without a new checkpoint. */
     boolean isDue() {
@@ -72,13 +74,15 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
         Map<String, StoredFile> reusable = earlier.isEmpty() ? Map.of() : intactFilesOf(earlier.getLast());
         store.checkpoint(draft);
         Entry last = Backups.lastEntry(draft);
-        LogId id = new LogId(last.index(), engine.termAt(last.index()));
-        checkState(id.getTerm() != 0, "The log has dropped entry %s meanwhile", last.index());
+        long index = last.index() == 0 ? Checkpoints.RESTORED_INDEX : last.index();
+        LogId id = new LogId(index, engine.termAt(index));
+        checkState(id.getTerm() != 0, "The log has dropped entry %s meanwhile", index);
         Checkpoint checkpoint = new Checkpoint(id, last.timeMillis(), new SecureRandom().nextLong(1L << 48));
         archive.register();
+        int atOnce = earlier.isEmpty() ? FIRST_UPLOADS_AT_ONCE : UPLOADS_AT_ONCE;
         Packer manifest = new Packer();
         MoreFiles.listFiles(draft).stream()
-                .gather(Gatherers.mapConcurrent(UPLOADS_AT_ONCE, file -> upload(file, checkpoint, reusable)))
+                .gather(Gatherers.mapConcurrent(atOnce, file -> upload(file, checkpoint, reusable)))
                 .forEachOrdered(file -> file.pack(manifest));
         // Whoever has stored another checkpoint meanwhile may have pruned the files that this one counts on.
         if (earlier.containsAll(archive.checkpoints())) {

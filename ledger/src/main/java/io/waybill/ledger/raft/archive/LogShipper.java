@@ -45,8 +45,7 @@ final class LogShipper {
      * segment is preferred to a later checkpoint, so that the times between the two can be restored.
      */
     static @Nullable LogShipper resume(Archive archive, Engine engine, LogId applied, LongConsumer onShippedBytes) {
-        Predicate<Piece> isOfThisLog =
-                piece -> piece.last().compareTo(applied) >= 0 || goesOnFrom(engine, piece.last());
+        Predicate<Piece> isOfThisLog = piece -> mayGoOnFrom(piece.last(), engine, applied);
         Optional<? extends Piece> end = Optional.empty();
         long first = Segment.folderOf(engine.firstIndex() - 1);
         for (long folder = Segment.folderOf(applied.getIndex()) + 1; folder >= first && end.isEmpty(); folder--) {
@@ -61,18 +60,27 @@ final class LogShipper {
                 .orElse(null);
     }
 
-    private static boolean goesOnFrom(Engine engine, LogId entry) {
-        return entry.getIndex() + 1 >= engine.firstIndex() && engine.holds(entry);
+    /** Of an entry that this node has yet to reach, it can tell only later. */
+    private static boolean mayGoOnFrom(LogId entry, Engine engine, LogId applied) {
+        return entry.compareTo(applied) >= 0 || (entry.getIndex() + 1 >= engine.firstIndex() && engine.holds(entry));
     }
 
-    /** Whether the log has dropped the entry that is to be read next. */
-    boolean isCutOff() {
-        return read.getIndex() + 1 < engine.firstIndex();
+    Piece end() {
+        return end;
+    }
+
+    /** Whether the log has dropped the entry that is to be read next, or took another course after all disks went back. */
+    boolean isCutOff(LogId applied) {
+        return !mayGoOnFrom(read, engine, applied);
     }
 
     /** Writes at most one segment. Ticks alone wait until they fill one or their term ends, so an idle cluster stays idle. */
-    Progress ship(long appliedIndex) {
-        boolean isClosed = readUpTo(appliedIndex);
+    Progress ship(LogId applied) {
+        if (read.compareTo(applied) > 0) {
+            // The archive's later entries may be ones that all disks forgot, whose indexes other commands will get.
+            return new Progress(applied.getIndex(), applied.getIndex(), readMillis);
+        }
+        boolean isClosed = readUpTo(applied.getIndex());
         if (hasCommands || isClosed) {
             byte[] content = pending.pack();
             Segment segment = new Segment(end.last(), read, readMillis, content.length);

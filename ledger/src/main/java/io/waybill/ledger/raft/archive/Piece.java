@@ -19,6 +19,10 @@ sealed interface Piece {
 
     String name();
 
+    static Optional<Piece> named(String name) {
+        return Optional.<Piece>empty().or(() -> Segment.parse(name)).or(() -> Checkpoint.parse(name));
+    }
+
     /** The entries that follow {@code after}, up to {@code last}. They are all of one term. */
     record Segment(LogId after, LogId last, long timeMillis, long bytes) implements Piece {
 

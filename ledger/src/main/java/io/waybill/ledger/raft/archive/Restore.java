@@ -3,13 +3,12 @@ package io.waybill.ledger.raft.archive;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.MarkStore;
-import io.waybill.ledger.raft.archive.Piece.Checkpoint;
 import io.waybill.ledger.raft.archive.Piece.Segment;
 import io.waybill.ledger.raft.flow.PackedRounds;
 import io.waybill.ledger.store.Backups;
@@ -44,6 +43,7 @@ public final class Restore {
     private static final int WRITE_ENTRIES = 4096;
 
     private final Archive archive;
+    private final MarkStore marks;
     private final long untilMillis;
     private final Consumer<String> progress;
     private final RateLimiter reports = RateLimiter.create(0.5);
@@ -59,13 +59,14 @@ public final class Restore {
         void restored(Rows rows, long timeMillis);
     }
 
-    /** Plans the restore, and refuses a gap before anything is downloaded. */
-    public Restore(MarkStore storage, RestoreRequest request, Predicate<String> isReplaced) {
+    /** Plans the restore, and refuses a gap or a lost end before anything is downloaded. */
+    public Restore(MarkStore storage, MarkStore marks, RestoreRequest request, Predicate<String> isReplaced) {
         Instant until = request.until();
         this.archive = choose(storage, request.cluster(), isReplaced);
         this.untilMillis = until == null ? Long.MAX_VALUE : until.toEpochMilli();
         this.progress = request.progress();
-        this.chain = Chain.to(untilMillis, archive);
+        this.marks = marks;
+        this.chain = Chain.to(untilMillis, archive, marks);
     }
 
     /** The id of the cluster that is restored. */
@@ -81,36 +82,37 @@ public final class Restore {
         Backups.restore(directory, this::download, store -> {
             replay(store);
             fence.run();
-            chain = Chain.from(List.of(chain.checkpoint()), untilMillis, archive);
+            chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
             showDropped(store.appliedIndex(), observer);
             observer.restored(store.rows(), store.appliedMillis());
         });
     }
 
-    /** A cluster that began empty after the disks were lost is newer than the one to restore, so age cannot decide. */
+    /**
+     * A cluster that began empty after the disks were lost is newer than the one to restore, so age cannot decide. One that
+     * was lost during its first checkpoint counts too, since passing over it would hide the loss of its commits.
+     */
     private static Archive choose(MarkStore storage, @Nullable String wanted, Predicate<String> isReplaced) {
-        Map<Archive, List<Checkpoint>> all =
-                Maps.filterValues(Maps.toMap(Archive.allIn(storage), Archive::checkpoints), it -> !it.isEmpty());
+        List<Archive> all = Archive.allIn(storage);
         checkArgument(!all.isEmpty(), "The archive is empty. Check archive.location");
-        List<Archive> candidates = all.keySet().stream()
+        List<Archive> candidates = all.stream()
                 .filter(it -> wanted == null
                         ? all.size() == 1 || !isReplaced.test(it.cluster())
                         : wanted.equals(it.cluster()))
                 .toList();
         checkArgument(
-                candidates.size() == 1,
+                candidates.size() == 1 && !candidates.getFirst().checkpoints().isEmpty(),
                 "Choose one of the archive's clusters with `waybill backup restore --archive --cluster ID`: %s",
-                all.entrySet().stream()
-                        .map(it -> "%s has checkpoints from %s to %s"
-                                .formatted(
-                                        it.getKey().cluster(),
-                                        Instant.ofEpochMilli(
-                                                it.getValue().getFirst().timeMillis()),
-                                        Instant.ofEpochMilli(
-                                                it.getValue().getLast().timeMillis())))
-                        .toList());
+                all.stream().map(Restore::describe).toList());
         return candidates.getFirst();
+    }
+
+    private static String describe(Archive archive) {
+        List<Instant> times = Lists.transform(archive.checkpoints(), it -> Instant.ofEpochMilli(it.timeMillis()));
+        return times.isEmpty()
+                ? archive.cluster() + " never finished a checkpoint, so what it committed cannot be restored"
+                : "%s has checkpoints from %s to %s".formatted(archive.cluster(), times.getFirst(), times.getLast());
     }
 
     private void download(Path directory) {

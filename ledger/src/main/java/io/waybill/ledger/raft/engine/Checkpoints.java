@@ -32,6 +32,9 @@ import java.util.Set;
 
 /** The store's checkpoints, as the snapshots behind which JRaft drops the log and from which a node catches up. */
 public final class Checkpoints {
+    /** Where a restored store stands in its new log. It is past that log's own first entry, or JRaft would keep that. */
+    public static final long RESTORED_INDEX = 2;
+
     static final String FOLDER = "store";
     private static final int TAIL_BYTES = 16 << 10;
 
@@ -79,7 +82,7 @@ public final class Checkpoints {
         BootstrapOptions options = new BootstrapOptions();
         options.setGroupId(Engine.GROUP);
         options.setGroupConf(Peers.configuration(founders));
-        options.setLastLogIndex(2); // past its own first entry, or JRaft would keep that in the log
+        options.setLastLogIndex(RESTORED_INDEX);
         options.setLogUri(node.getLogUri());
         options.setRaftMetaUri(node.getRaftMetaUri());
         options.setSnapshotUri(node.getSnapshotUri());

@@ -76,6 +76,15 @@ public final class DataDirectory implements AutoCloseable {
         return new SecureRandom().nextLong(1, Long.MAX_VALUE);
     }
 
+    /** A drill is known by its id, which reaches all of its nodes and none of its backups. */
+    public static long newDrill() {
+        return -newCluster();
+    }
+
+    public boolean isDrill() {
+        return cluster < 0;
+    }
+
     public static String name(long cluster) {
         return HexFormat.of().toHexDigits(cluster);
     }
