@@ -148,13 +148,27 @@ public final class FileEntry {
 
     /** Visits the paths of a manifest of any size in fixed memory, once it is known that they can be read in one way only. */
     public static void forEachPath(Manifest manifest, AvroFile file, Consumer<String> visitor) {
+        forEachWithClearPath(manifest, file, entry -> visitor.accept(entry.path));
+    }
+
+    /** The same for its live files. It then refuses a manifest that is cut short. */
+    public static void forEachLivePath(Manifest manifest, AvroFile file, Consumer<String> visitor) {
+        forEachWithClearPath(manifest, file, entry -> {
+            if (entry.isLive()) {
+                visitor.accept(entry.path);
+            }
+        });
+        Manifests.requireWhole(manifest, file);
+    }
+
+    private static void forEachWithClearPath(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
         Map<HashCode, Boolean> readings = new HashMap<>();
         AtomicBoolean hasFixedValue = new AtomicBoolean();
         for (boolean fixedHasLength : List.of(true, false)) {
             Hasher paths = Hashing.murmur3_128().newHasher();
             try {
                 file.forEach((schema, in) -> read(manifest, fixedHasLength, schema, in), 0, entry -> {
-                    paths.putUnencodedChars(entry.path).putChar('\n');
+                    paths.putInt(entry.status).putUnencodedChars(entry.path).putChar('\n');
                     hasFixedValue.compareAndSet(false, entry.hasFixedValue);
                 });
                 readings.put(paths.hash(), fixedHasLength);
@@ -169,8 +183,7 @@ public final class FileEntry {
             throw Refusal.badRequest("Cannot tell which files " + manifest.path() + " names");
         }
         boolean fixedHasLength = readings.containsValue(true);
-        file.forEach(
-                (schema, in) -> read(manifest, fixedHasLength, schema, in), 0, entry -> visitor.accept(entry.path));
+        file.forEach((schema, in) -> read(manifest, fixedHasLength, schema, in), 0, visitor);
     }
 
     private static FileEntry read(Manifest manifest, boolean fixedHasLength, Schema schema, Decoder in)

@@ -1,0 +1,164 @@
+package io.waybill.tables.cleanup;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.state.Root;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from storage what one snapshot reaches beyond another, its heir: the manifests that only it lists, and their live
+ * files, less those of the manifests that only the heir lists. A difference has only files that its snapshot reaches, and
+ * every one of those that the heir does not. So the differences of a {@link #chain} add up to exactly what its snapshots
+ * reach below their lists, though only the newest is read whole.
+ *
+ * <p>Files are compared by {@linkplain DeletionLocks#hash the hashes of their paths}, so it is the hashes that add up.
+ */
+public final class Differences {
+    private static final int LINKS_AT_ONCE = 32;
+
+    private final Warehouse warehouse;
+    private final boolean skipsUnreadable;
+
+    /** @param heir null if the snapshot stands for all that it reaches */
+    public record Link(Root snapshot, @Nullable Root heir) {}
+
+    /** In the order of deletion, in which a file goes before those that name it. */
+    public enum Level {
+        CONTENT,
+        MANIFEST,
+        LIST
+    }
+
+    /** Is run by several threads, and may be shown a file twice. */
+    public interface Visitor {
+        void visit(Link link, Level level, String file);
+    }
+
+    private Differences(Warehouse warehouse, boolean skipsUnreadable) {
+        this.warehouse = warehouse;
+        this.skipsUnreadable = skipsUnreadable;
+    }
+
+    /** For files that must stay. It throws a {@link Refusal} at a list or manifest that is missing or damaged. */
+    public static Differences exact(Warehouse warehouse) {
+        return new Differences(warehouse, false);
+    }
+
+    /** For files that may go. It takes a list or manifest that is missing or damaged for an empty one. */
+    public static Differences ofWhatIsLeft(Warehouse warehouse) {
+        return new Differences(warehouse, true);
+    }
+
+    /** Gives each snapshot a later one as its heir: its first child among them, or else the next to land. Oldest first. */
+    public static List<Link> chain(Collection<Root> snapshots) {
+        Map<Long, Root> firstChildren = new HashMap<>();
+        List<Link> links = new ArrayList<>();
+        Root next = null;
+        for (Root snapshot : snapshots.stream()
+                .sorted(Comparator.comparingLong(Root::serial).reversed())
+                .toList()) {
+            links.add(new Link(snapshot, firstChildren.getOrDefault(snapshot.id(), next)));
+            if (snapshot.parentId() != null) {
+                firstChildren.put(snapshot.parentId(), snapshot);
+            }
+            next = snapshot;
+        }
+        return links.reversed();
+    }
+
+    /** Cuts links into the batches that {@link #read} takes. */
+    public static List<List<Link>> batches(List<Link> links) {
+        return Lists.partition(links, LINKS_AT_ONCE);
+    }
+
+    /** Shows the differences of a batch of links, whose lists it reads once and holds together. */
+    public void read(List<Link> batch, Visitor visitor) {
+        List<Root> snapshots = batch.stream()
+                .flatMap(link -> Stream.concat(Stream.of(link.snapshot), Stream.ofNullable(link.heir)))
+                .distinct()
+                .toList();
+        Map<Root, List<Manifest>> lists = new ConcurrentHashMap<>();
+        warehouse.parallel().forEach(snapshots, snapshot -> lists.put(snapshot, listOf(snapshot)));
+        warehouse
+                .parallel()
+                .forEach(
+                        batch,
+                        link -> subtract(
+                                link,
+                                requireNonNull(lists.get(link.snapshot)),
+                                link.heir == null ? List.of() : requireNonNull(lists.get(link.heir)),
+                                visitor));
+    }
+
+    private List<Manifest> listOf(Root snapshot) {
+        List<Manifest> list = new ArrayList<>();
+        open(snapshot.list(), file -> {
+            ManifestListReader.forEach(file, list::add);
+            // An Avro file that is cut short at the end of a block still parses.
+            if (snapshot.liveFiles() > 0 && Delta.liveFiles(list) < snapshot.liveFiles()) {
+                throw Refusal.badRequest(snapshot.list() + " counts fewer files than when its snapshot landed");
+            }
+        });
+        return list;
+    }
+
+    private void subtract(Link link, List<Manifest> own, List<Manifest> heirs, Visitor visitor) {
+        List<Manifest> dropped = Delta.without(own, heirs);
+        if (dropped.isEmpty()) {
+            return;
+        }
+        long[] inherited = Longs.concat(warehouse
+                .parallel()
+                .map(Delta.without(heirs, own), this::liveHashes)
+                .toArray(long[][]::new));
+        Arrays.sort(inherited);
+        warehouse.parallel().forEach(dropped, manifest -> {
+            visitor.visit(link, Level.MANIFEST, manifest.path());
+            forEachLivePath(manifest, file -> {
+                if (inherited.length == 0 || Arrays.binarySearch(inherited, DeletionLocks.hash(file)) < 0) {
+                    visitor.visit(link, Level.CONTENT, file);
+                }
+            });
+        });
+    }
+
+    private long[] liveHashes(Manifest manifest) {
+        LongStream.Builder hashes = LongStream.builder();
+        forEachLivePath(manifest, file -> hashes.add(DeletionLocks.hash(file)));
+        return hashes.build().toArray();
+    }
+
+    private void forEachLivePath(Manifest manifest, Consumer<String> visitor) {
+        open(manifest.path(), file -> FileEntry.forEachLivePath(manifest, file, visitor));
+    }
+
+    private void open(String location, Consumer<AvroFile> reader) {
+        try {
+            reader.accept(AvroFile.fetch(location, warehouse));
+        } catch (Refusal unreadable) {
+            if (!skipsUnreadable) {
+                throw unreadable;
+            }
+        }
+    }
+}
