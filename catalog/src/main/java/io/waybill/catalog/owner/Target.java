@@ -9,6 +9,7 @@ import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.Homes;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
@@ -251,6 +252,10 @@ final class Target {
         if (creates()) {
             Names.requireValid(transaction, name);
             draft.findOriginalsBy(uuid -> originals(uuid, transaction.uncheckedRows()));
+        } else {
+            // No condition covers these rows. If they are old, files stay or the collector abandons its rows.
+            draft.collectIf(table ->
+                    Managed.in(name.namespace(), transaction.uncheckedRows()).collects(table));
         }
         change().applyTo(draft, uploads);
         if (caller.key() == null) {

@@ -2,21 +2,18 @@ package io.waybill.catalog.upkeep;
 
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
-import io.waybill.tables.cleanup.Retention;
-import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Expires snapshots where a table, a namespace above it or the catalog asks for that. The {@link Janitor} calls it, and
@@ -38,7 +35,7 @@ public final class Expirer {
     /** Visits the tables that a namespace or the catalog tells to expire, which need no commit to become due. */
     void forEachInheritor(Consumer<Changed> visitor) {
         Namespaces.forEach(ledger.rows(), namespace -> {
-            if (Boolean.parseBoolean(Inherited.from(ledger.rows(), namespace).get(Retention.ENABLED))) {
+            if (Managed.in(namespace, ledger.rows()).passesOnRetention()) {
                 Names.forEachTable(ledger.rows(), namespace, (name, id) -> visitor.accept(new Changed(id, name)));
             }
         });
@@ -55,19 +52,18 @@ public final class Expirer {
         if (!Objects.equals(Names.tableId(basis.get(Names.key(changed.name()))), tableId)) {
             return false;
         }
-        Inherited inherited = Inherited.fixed(basis, changed.name().namespace());
-        Function<Definition, @Nullable Retention> retention =
-                table -> Retention.of(property -> inherited.get(table, property));
+        Managed managed =
+                new Managed(ledger.rows(), Inherited.fixed(basis, changed.name().namespace()));
         TableState table = pipeline.committed(tableId);
         if (table == null
                 || table.list(ListKind.SNAPSHOTS).size() <= 1
-                || retention.apply(table.definition()) == null) {
+                || managed.retention(table.definition()) == null) {
             return false;
         }
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Expiry expiry;
         do {
-            expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), retention);
+            expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), managed::retention, managed::collects);
         } while (expiry.isDue()
                 && pipeline.maintain(tableId, expiry, basis.conditions()) != null
                 && expiry.hasMore()

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Expires a table's oldest snapshots by its {@code history.expire.*} settings, and hands the files that the catalog
- * wrote for them to {@link Garbage}. Data files, and the files that writers wrote, are never deleted.
+ * wrote for them to {@link Garbage}. In a managed table it hands the snapshots to the collector instead, which alone
+ * deletes data files and the files that writers wrote.
  */
 public final class Expiry implements Change {
     /** How long after a Flink sink's last commit it can still find it by walking parent ids. Its repeats are replays after that. */
@@ -44,6 +46,7 @@ public final class Expiry implements Change {
 
     private final List<SinkCheckpoint> checkpoints;
     private final Function<Definition, @Nullable Retention> retention;
+    private final Predicate<Definition> isCollected;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
     private boolean overtaken;
@@ -52,7 +55,12 @@ public final class Expiry implements Change {
      * @param preview a recent version, in which it looks for what is due
      * @param rows to list the table's streams from; one that starts later commits later than anything that expires
      */
-    public Expiry(Draft preview, Rows rows, Function<Definition, @Nullable Retention> retention) {
+    public Expiry(
+            Draft preview,
+            Rows rows,
+            Function<Definition, @Nullable Retention> retention,
+            Predicate<Definition> isCollected) {
+        this.isCollected = isCollected;
         this.retention = retention;
         this.checkpoints = SinkCheckpoint.all(rows, preview.tableId());
         Retention wanted = retention.apply(preview.definition());
@@ -103,7 +111,9 @@ public final class Expiry implements Change {
         if (expired == null || expired.isEmpty()) {
             return;
         }
-        if (draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
+        draft.collectIf(isCollected);
+        // The collector finds data files through the lists and manifests, and deletes those itself.
+        if (!draft.isCollected() && draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
             collectGarbage(draft, expired);
         }
         draft.removeSnapshots(expired.stream().map(Found::id).toList());

@@ -13,8 +13,9 @@ public record Retention(long maxAgeMillis, long minSnapshots) {
     public static final String ENABLED = "waybill.expire.enabled";
 
     /** Null if nothing is to expire. */
-    public static @Nullable Retention of(Function<String, @Nullable String> properties) {
-        if (!Boolean.parseBoolean(properties.apply(ENABLED))) {
+    public static @Nullable Retention of(Function<String, @Nullable String> properties, boolean byDefault) {
+        String enabled = properties.apply(ENABLED);
+        if (!(enabled == null ? byDefault : Boolean.parseBoolean(enabled))) {
             return null;
         }
         return new Retention(

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
@@ -87,6 +88,7 @@ public final class Draft {
     private boolean blind;
     private @Nullable String adoptedFile;
     private Function<String, List<Lineage>> tablesByUuid = _ -> List.of();
+    private Predicate<Definition> isCollected = _ -> false;
 
     /** @param table the version to build on, or null for a new table */
     public Draft(long tableId, @Nullable TableState table, Overlay rows, long stamp, long nowMillis) {
@@ -131,6 +133,16 @@ public final class Draft {
     /** The tables that a new one, once it is defined, is a copy of. */
     public List<Lineage> originals() {
         return tablesByUuid.apply(definition().metadata().uuid());
+    }
+
+    /** Tells it how to find out whether the table is managed, which it asks only if it expires a snapshot. */
+    public void collectIf(Predicate<Definition> test) {
+        isCollected = test;
+    }
+
+    /** Whether the snapshots that it expires become {@link Uncollected}. */
+    public boolean isCollected() {
+        return rows.get(Uncollected.flagKey(tableId)) != null || isCollected.test(definition());
     }
 
     /** Gives a new table's first version, and so its metadata file, a number other than 1. */
@@ -311,6 +323,9 @@ public final class Draft {
         }
         Set<Long> gone = landed.stream().map(it -> it.receipt().snapshotId()).collect(Collectors.toSet());
         expired.addAll(gone);
+        if (isCollected()) {
+            Uncollected.add(this, landed);
+        }
         gone.stream()
                 .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
                 .filter(key -> rows.get(key) != null)

@@ -57,6 +57,8 @@ public enum RowKind {
     CENSUS('C'),
     /** By snapshot id: the catalog's manifests that this snapshot was the first to do without. */
     RETIRED('x'),
+    /** The collector's: {@link Uncollected} snapshots, when their expiries were sighted, and remembered differences. */
+    COLLECTOR('X'),
     /** By their keys: the table's rows in the index of directories. */
     FOOTPRINT('q'),
     /** Notes, by schema or spec: the last snapshot that used it when it was no longer the table's own. */

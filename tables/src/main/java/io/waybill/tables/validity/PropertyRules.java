@@ -101,6 +101,7 @@ public final class PropertyRules {
                 }
             }
         });
+        rules.put("waybill.managed", TRUE_OR_FALSE);
         rules.put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser::fromJson);
         rules.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, MetricsModes::fromString);
         rules.put(TableProperties.WRITE_DISTRIBUTION_MODE, DistributionMode::fromName);
