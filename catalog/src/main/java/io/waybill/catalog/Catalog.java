@@ -33,6 +33,7 @@ import io.waybill.catalog.tables.TableReads;
 import io.waybill.catalog.tables.TableWrites;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.catalog.upkeep.Collector;
 import io.waybill.catalog.upkeep.Janitor;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.catalog.views.Views;
@@ -192,6 +193,11 @@ public final class Catalog {
     public void sweep(Chore chore, Predicate<TableIdentifier> owns) {
         inBackground(() ->
                 janitor.sweep(chore, table -> borrower.holds(table) || (owns.test(table) && !lender.hasLent(table))));
+    }
+
+    /** Lists the files that the collector would delete from a table now, or returns null if it would not look at it. */
+    public Collector.@Nullable DryRun dryRunOfCollector(TableIdentifier table) {
+        return janitor.collector().dryRun(table);
     }
 
     /** Prepares this node to take tables over from others. Call it about every half minute. */

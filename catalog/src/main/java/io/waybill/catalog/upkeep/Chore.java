@@ -9,5 +9,7 @@ public enum Chore {
     /** Deletes the files of the catalog's that no version names any more. */
     GARBAGE,
     /** Searches the files of tables that have come back, and that no request has asked for. */
-    CHECKS
+    CHECKS,
+    /** Deletes the files that only the expired snapshots of managed tables reach. */
+    COLLECTION
 }

@@ -24,6 +24,7 @@ import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.TableState;
@@ -227,6 +228,16 @@ final class Deleter {
                 MetadataJson.quote(table.definition().metadata().location()),
                 spared.stream().map(MetadataJson::quote).toList());
         return false;
+    }
+
+    /** Where the collector may delete a table's files, which is nowhere if the catalog cannot read all of the table. */
+    List<String> collectableDirectories(TableState table) {
+        List<String> unshared = unsharedDirectories(table);
+        boolean sparesAll = unshared.isEmpty()
+                || Footprint.mayBeAnywhere(new Overlay(ledger.rows(), List.of()), table.id())
+                || mayHaveLeftBeforeRestore(
+                        table.id(), table.definition().metadata().uuid(), unshared);
+        return sparesAll ? List.of() : unshared;
     }
 
     private List<String> unsharedDirectories(TableState table) {

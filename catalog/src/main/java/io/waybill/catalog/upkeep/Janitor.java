@@ -62,6 +62,7 @@ public final class Janitor {
     private final Warehouse warehouse;
     private final Deleter deleter;
     private final Expirer expirer;
+    private final Collector collector;
     private final TableChecks checks;
     private final Platform platform;
 
@@ -73,6 +74,11 @@ public final class Janitor {
         this.expirer = new Expirer(ledger, pipeline);
         this.checks = checks;
         this.deleter = new Deleter(ledger, pipeline, warehouse);
+        this.collector = new Collector(ledger, pipeline, warehouse, deleter);
+    }
+
+    public Collector collector() {
+        return collector;
     }
 
     /** Does this node's share of a chore. Two nodes that both take on a piece of work do no harm. */
@@ -90,6 +96,7 @@ public final class Janitor {
             case DROPS -> attempt(() -> eraseDropped(owns));
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
+            case COLLECTION -> run(collector.tables(owns), collector::collect);
         }
     }
 

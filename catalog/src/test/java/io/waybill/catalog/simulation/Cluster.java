@@ -107,6 +107,11 @@ final class Cluster {
         node.machine.execute(() -> command.accept(node.decorated, node.ledger));
     }
 
+    void atAnyCatalog(Consumer<Catalog> work) {
+        Node node = nodes.get(scheduler.pick(IDS));
+        node.machine.execute(() -> work.accept(node.catalog));
+    }
+
     void restart() {
         nodes.values().forEach(node -> node.machine.kill());
         IDS.forEach(this::start);

@@ -1,6 +1,7 @@
 package io.waybill.catalog.simulation;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,7 @@ final class Lake {
     private final Map<String, List<ManifestFile>> lists = new HashMap<>();
     private final Map<String, List<ContentFile<?>>> manifests = new HashMap<>();
     private final Map<String, List<Object>> entries = new HashMap<>();
+    private final Set<String> lost = new HashSet<>();
     private final LongSupplier clock;
     private Consumer<String> beforeDelete = _ -> {};
     private int serial;
@@ -71,12 +73,17 @@ final class Lake {
 
     void delete(String location) {
         beforeDelete.accept(location);
-        lose(location);
+        deletedAtMillis.putIfAbsent(location, clock.getAsLong());
     }
 
     /** A deletion that the catalog cannot prevent, and is not blamed for. */
     void lose(String location) {
+        lost.add(location);
         deletedAtMillis.putIfAbsent(location, clock.getAsLong());
+    }
+
+    boolean wasEverLost(String location) {
+        return lost.contains(location);
     }
 
     boolean wasDeletedBefore(String location, long millis) {

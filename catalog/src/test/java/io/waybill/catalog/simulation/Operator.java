@@ -3,6 +3,9 @@ package io.waybill.catalog.simulation;
 import static io.waybill.catalog.simulation.World.Theme.BACKUPS;
 
 import com.google.common.collect.Sets;
+import io.waybill.catalog.ClusterFormat;
+import io.waybill.catalog.Operation;
+import io.waybill.catalog.names.Managed;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
@@ -12,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.Snapshot;
 
 /** Saves backups, restores the newest, and has the restored cluster take over, by the runbook in docs/operations.md. */
@@ -51,6 +55,12 @@ final class Operator {
             hasJustSaved = true;
             cluster.atAnyNode(this::save);
         }
+        if (world.weight(World.Theme.MANAGED) > 0 && scheduler.chance(0.1)) {
+            String body = "{\"updates\":{\"%s\":\"%s\"}}".formatted(Managed.PROPERTY, scheduler.chance(0.7));
+            var _ = cluster.send(
+                    Requests.of(Operation.UPDATE_NAMESPACE, "", body, Requests.anonymous("operator")),
+                    reply -> world.coverage.add("namespace switched with " + reply.status()));
+        }
         if (world.log.start() > 0 && scheduler.chance(0.05)) {
             takeOver();
         }
@@ -76,6 +86,18 @@ final class Operator {
                     .keySet()
                     .forEach(ref -> world.lake.reachedBy(table, table.head(ref)).forEach(world.lake::undelete));
         });
+    }
+
+    /** Brings the newest cluster format into force, which takes one round to announce it and one to raise it. */
+    CompletableFuture<Void> raiseFormat() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        cluster.atAnyNode((ledger, _) -> {
+            while (ClusterFormat.inForce(ledger.rows()) < ClusterFormat.NEWEST) {
+                new ClusterFormat(ledger, "all", ClusterFormat.NEWEST).negotiate(Set.of("all"));
+            }
+            done.complete(null);
+        });
+        return done;
     }
 
     void takeOver() {

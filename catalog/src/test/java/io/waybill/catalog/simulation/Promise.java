@@ -19,6 +19,8 @@ enum Promise {
     RIGHT_ROWS,
     FRESH_READS,
     NO_MISSING_FILE,
+    /** The collector takes exactly the files of a managed table that nothing has reached for an hour. */
+    EXACT_COLLECTION,
     /** Nothing fails unexpectedly, and once the faults end every request is answered. */
     PROGRESS;
 

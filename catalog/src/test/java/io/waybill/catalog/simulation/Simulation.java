@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import com.google.common.collect.Multiset;
 import io.waybill.catalog.Operation;
+import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Ledger;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,7 @@ final class Simulation {
     private final Scheduler scheduler;
     private final Cluster cluster;
     private final Operator operator;
+    private final CollectionChecker collection;
     private final List<Client> clients;
 
     private Simulation(World world, UnaryOperator<Ledger> decorator) {
@@ -42,6 +44,7 @@ final class Simulation {
         cluster = new Cluster(world, decorator);
         operator = new Operator(world, cluster, truth);
         truth.tell(new LogChecker(world, new DeletionChecker(world, truth, operator::backedUp)));
+        collection = new CollectionChecker(world, truth);
         ReplyChecker checker = new ReplyChecker(world, truth);
         clients = IntStream.range(0, scheduler.pick(List.of(3, 6, 12, 24)))
                 .mapToObj(n -> "client" + n)
@@ -86,10 +89,42 @@ final class Simulation {
         finish(start(clients.subList(0, 3), client -> IntStream.range(0, 3).forEach(_ -> client.retryLate())));
         operator.bringFilesBack();
         finish(start(clients.subList(0, 1), client -> World.NAMES.forEach(client::doSoundWork)));
+        if (hasManagedTables()) {
+            collectAll();
+        }
         return new Result(scheduler.traceHash(), world.coverage);
     }
 
+    /** Outwaits every hold and every grace, after which the collector must have left nothing. */
+    private void collectAll() {
+        collect();
+        scheduler.skip(Duration.ofHours(51));
+        world.log.tick();
+        // Commands that were held up land now, and get their own day.
+        idle();
+        operator.takeOver();
+        idle();
+        collect();
+        scheduler.skip(Duration.ofHours(51));
+        world.log.tick();
+        cluster.atAnyCatalog(collection::checkDryRuns);
+        idle();
+        collect();
+    }
+
+    private void collect() {
+        cluster.atAnyCatalog(catalog -> catalog.sweep(Chore.COLLECTION, _ -> true));
+        idle();
+    }
+
+    private boolean hasManagedTables() {
+        return world.weight(World.Theme.MANAGED) > 0;
+    }
+
     private void setUp(Client client) {
+        if (hasManagedTables()) {
+            operator.raiseFormat().join();
+        }
         String body = "{\"namespace\":[\"" + World.NAMESPACE + "\"]}";
         cluster.send(Requests.of(Operation.CREATE_NAMESPACE, "", body, Requests.anonymous("set-up")), _ -> {})
                 .join();
@@ -108,6 +143,9 @@ final class Simulation {
             }
             if (scheduler.chance(0.3)) {
                 cluster.sweep();
+            }
+            if (hasManagedTables() && scheduler.chance(0.2)) {
+                cluster.atAnyCatalog(collection::checkDryRuns);
             }
             operator.duringWork();
         }

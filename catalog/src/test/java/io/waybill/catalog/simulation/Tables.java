@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.names.Managed;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import java.util.List;
@@ -36,6 +37,9 @@ final class Tables {
         properties.put(TableProperties.MANIFEST_MIN_MERGE_COUNT, scheduler.pick(List.of("2", "4", "100")));
         properties.put(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, "" + scheduler.chance(0.3));
         properties.put(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, scheduler.pick(List.of("2", "100")));
+        if (world.weight(World.Theme.MANAGED) > 0 && scheduler.chance(0.7)) {
+            properties.put(Managed.PROPERTY, "true");
+        }
         ObjectNode body = Commits.create(name, properties);
         if (scheduler.chance(0.2)) {
             body.put("location", World.WAREHOUSE + "/chosen");

@@ -13,6 +13,7 @@ import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Replica;
 import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
@@ -48,13 +49,16 @@ final class Truth {
         }
     }
 
+    /** A version as the log made it, and the one before it, which is null for a table's first. */
+    record Made(Version table, Head head, long atMillis, Made previous) {}
+
     interface Listener {
         void applied(Command command, State before, State after);
     }
 
     private final World world;
     private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), List.of())));
-    private final IdentityHashMap<Version, Long> stamps = new IdentityHashMap<>();
+    private final IdentityHashMap<Version, Made> made = new IdentityHashMap<>();
     private State now = states.getFirst();
     private Replica replica;
     private Listener listener;
@@ -75,6 +79,14 @@ final class Truth {
 
     State at(int index) {
         return states.get(index);
+    }
+
+    /** A table's versions, oldest first, without those that a restore has lost. */
+    List<Made> versionsOf(long tableId) {
+        Version last = now.all().filter(it -> it.id() == tableId).findFirst().orElseThrow();
+        return Stream.iterate(made.get(last), Objects::nonNull, Made::previous)
+                .toList()
+                .reversed();
     }
 
     /** The states from a position of the log until now. */
@@ -167,13 +179,14 @@ final class Truth {
         }
         if (old != null
                 && old.id() == id
-                && table.head().stamp() == stamps.get(old)
+                && table.head().stamp() == made.get(old).head.stamp()
                 && Objects.equals(table.head().file(), old.metadata().metadataFileLocation())) {
             return old;
         }
         JsonNode json = Json.of(Segment.join(MetadataJson.whole(table)).bytes(), false);
         Version version = Version.of(name, id, json, table.head().file());
-        stamps.put(version, table.head().stamp());
+        Version previous = now.all().filter(it -> it.id() == id).findFirst().orElse(null);
+        made.put(version, new Made(version, table.head(), world.scheduler.millis(), made.get(previous)));
         return version;
     }
 

@@ -23,7 +23,8 @@ final class World {
         REFS,
         NAMES,
         REGISTERS,
-        BACKUPS
+        BACKUPS,
+        MANAGED
     }
 
     final Scheduler scheduler;

@@ -1,0 +1,140 @@
+package io.waybill.catalog.upkeep;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Inherited;
+import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.owner.Changed;
+import io.waybill.catalog.owner.Pipeline;
+import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.cleanup.CollectorRows;
+import io.waybill.tables.cleanup.CollectorRows.Sighting;
+import io.waybill.tables.cleanup.Look;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Uncollected;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a managed table gets a {@link Look}, which of its expired snapshots are due, and in which directories their
+ * files may go. The {@link Janitor} runs it. A snapshot is due an hour after its expiry was sighted, unless a backup or a
+ * restore point has it.
+ */
+public final class Collector {
+    /** In which a reader can finish with a snapshot that has expired. */
+    private static final Duration GRACE = Duration.ofHours(1);
+
+    private static final int FILES_PER_LOOK = 200_000;
+
+    private final Ledger ledger;
+    private final Pipeline pipeline;
+    private final Warehouse warehouse;
+    private final Deleter deleter;
+
+    /**
+     * What the collector would delete.
+     *
+     * @param dueThrough the version of the table by which the due snapshots had expired
+     * @param version the one as of which no other snapshot reaches the files
+     * @param directories those in which it may delete
+     * @param isWhole false if there are more files than one look takes
+     */
+    public record DryRun(
+            long tableId,
+            long dueThrough,
+            long version,
+            List<String> directories,
+            List<String> files,
+            boolean isWhole) {}
+
+    Collector(Ledger ledger, Pipeline pipeline, Warehouse warehouse, Deleter deleter) {
+        this.ledger = ledger;
+        this.pipeline = pipeline;
+        this.warehouse = warehouse;
+        this.deleter = deleter;
+    }
+
+    /** The tables with a name that have rows of the collector's. A dropped table stays as it is. */
+    List<Changed> tables(Predicate<TableIdentifier> owns) {
+        List<Changed> tables = new ArrayList<>();
+        Namespaces.forEach(
+                ledger.rows(),
+                namespace ->
+                        Names.forEachTable(ledger.rows(), namespace, (name, id) -> tables.add(new Changed(id, name))));
+        tables.removeIf(
+                table -> !owns.test(table.name()) || ledger.rows().get(Uncollected.flagKey(table.tableId())) == null);
+        return tables;
+    }
+
+    void collect(Changed named) {
+        Parallel.await(ledger.sync());
+        Transaction basis = new Transaction(ledger.rows());
+        TableState table = tableOf(named, basis);
+        if (table == null) {
+            return;
+        }
+        if (!isCollected(table, named, basis)) {
+            basis.require(table.head().isCurrent(table.id()));
+            basis.edit(List.of(Uncollected.abandon(table.id())));
+            Parallel.await(ledger.propose(basis.command(null)));
+            return;
+        }
+        CollectorRows rows = new CollectorRows(ledger, table.id());
+        rows.sightExpiries();
+    }
+
+    /** Lists what a look would delete now, worthwhile or not. Returns null if the table would get none. */
+    public @Nullable DryRun dryRun(TableIdentifier name) {
+        Parallel.await(ledger.sync());
+        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+        if (tableId == null) {
+            return null;
+        }
+        CollectorRows rows = new CollectorRows(ledger, tableId);
+        List<Sighting> due = due(rows);
+        List<String> directories = due.isEmpty() || !deleter.prepare() ? null : directories(new Changed(tableId, name));
+        if (directories == null) {
+            return null;
+        }
+        long through = due.getLast().version();
+        Look look = new Look(rows, warehouse, through, FILES_PER_LOOK);
+        return new DryRun(tableId, through, look.version(), directories, look.filesIn(directories), look.isWhole());
+    }
+
+    private List<Sighting> due(CollectorRows rows) {
+        long before = BackupHolds.horizon(ledger) - GRACE.toMillis();
+        return rows.sightings().stream().filter(it -> it.atMillis() < before).toList();
+    }
+
+    /** The directories in which a table's files may go as of now, or null if the table is to be left as it is. */
+    private @Nullable List<String> directories(Changed named) {
+        Parallel.await(ledger.sync());
+        Transaction reads = new Transaction(ledger.rows());
+        TableState table = tableOf(named, reads);
+        return table != null && isCollected(table, named, reads) && CheckRow.isChecked(ledger, table.id())
+                ? deleter.collectableDirectories(table)
+                : null;
+    }
+
+    /** Null if it has lost the name. */
+    private @Nullable TableState tableOf(Changed named, Transaction basis) {
+        return Objects.equals(Names.tableId(basis.get(Names.key(named.name()))), named.tableId())
+                ? pipeline.committed(named.tableId())
+                : null;
+    }
+
+    private boolean isCollected(TableState table, Changed named, Transaction basis) {
+        return new Managed(ledger.rows(), Inherited.fixed(basis, named.name().namespace()))
+                .collects(table.definition());
+    }
+}

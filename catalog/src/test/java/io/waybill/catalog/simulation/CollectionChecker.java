@@ -1,0 +1,116 @@
+package io.waybill.catalog.simulation;
+
+import static io.waybill.catalog.simulation.Promise.EXACT_COLLECTION;
+
+import com.google.common.collect.Sets;
+import io.waybill.catalog.Catalog;
+import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.simulation.Truth.Made;
+import io.waybill.catalog.upkeep.Collector.DryRun;
+import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.StorageException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** Holds the collector against {@link Reachability}, over the versions that the log made. It reads none of the collector's rows. */
+final class CollectionChecker {
+    private static final Duration GRACE = Duration.ofHours(1).minusMillis(SimulatedLog.TICK_MILLIS);
+
+    private final World world;
+    private final Truth truth;
+
+    CollectionChecker(World world, Truth truth) {
+        this.world = world;
+        this.truth = truth;
+    }
+
+    /** Runs on a node, beside its other work and under its faults. */
+    void checkDryRuns(Catalog catalog) {
+        for (String name : World.NAMES) {
+            try {
+                DryRun run = catalog.dryRunOfCollector(TableIdentifier.of(World.NAMESPACE, name));
+                if (run != null) {
+                    check(name, run);
+                }
+            } catch (UnavailableException | StorageException _) {
+                world.coverage.add("dry run failed");
+            } catch (Refusal _) {
+                world.coverage.add("dry run met a lost file");
+            }
+        }
+    }
+
+    private void check(String name, DryRun run) {
+        List<Made> versions = truth.versionsOf(run.tableId());
+        Made firstKept = versions.stream()
+                .filter(it -> it.head().version() == run.dueThrough())
+                .findFirst()
+                .orElseThrow();
+        EXACT_COLLECTION.check(
+                firstKept.atMillis() + GRACE.toMillis() <= world.scheduler.millis(),
+                "snapshots of %s are due within their hour",
+                name);
+        Set<String> unreached = Sets.difference(
+                reachedBy(versions, 0, run.dueThrough()), reachedBy(versions, run.dueThrough(), run.version()));
+        Set<String> listed = new TreeSet<>(run.files());
+        EXACT_COLLECTION.check(
+                unreached.containsAll(listed), "%s would lose %s", name, Sets.difference(listed, unreached));
+        if (mayKeepFiles(versions)) {
+            world.coverage.add("dry run may keep files");
+            return;
+        }
+        // A file that a later version has taken in again may have been passed over by a look that ran beside this one.
+        Set<String> takenIn = reachedBy(versions, run.version(), Long.MAX_VALUE);
+        List<String> missed = unreached.stream()
+                .filter(file -> !listed.contains(file) && !takenIn.contains(file) && isLeftIn(firstKept.table(), file))
+                .toList();
+        EXACT_COLLECTION.check(missed.isEmpty(), "the dry run of %s misses %s", name, missed);
+        world.coverage.add("dry run exact");
+        world.coverage.add("dry run's files", listed.size());
+        if (world.log.start() > 0) {
+            world.coverage.add("dry run exact after a restore");
+        }
+    }
+
+    private boolean isLeftIn(Version table, String file) {
+        return isIn(table, file) && world.lake.exists(file);
+    }
+
+    private static boolean isIn(Version table, String file) {
+        return file.startsWith(table.metadata().location() + "/");
+    }
+
+    /** Whether a table was not always managed, has lost a file to an engine, or has had to do with another table. */
+    private boolean mayKeepFiles(List<Made> versions) {
+        Version table = versions.getLast().table();
+        Set<Version> seen = Sets.newIdentityHashSet();
+        return !table.metadata().propertyAsBoolean(Managed.PROPERTY, false)
+                || reachedBy(versions, 0, Long.MAX_VALUE).stream().anyMatch(world.lake::wasEverLost)
+                || (world.log.start() > 0
+                        && world.attempts.stream().anyMatch(it -> it.intents.getFirst() instanceof Intent.Unregister))
+                || truth.since(0).stream()
+                        .flatMap(Truth.State::all)
+                        .filter(other -> other.id() != table.id() && seen.add(other))
+                        .anyMatch(other -> isIn(table, other.metadata().location() + "/")
+                                || world.lake.reachedBy(other).stream().anyMatch(file -> isIn(table, file)));
+    }
+
+    /** What the snapshots reach that any version in a range had. */
+    private Set<String> reachedBy(List<Made> versions, long from, long through) {
+        Set<String> files = new TreeSet<>();
+        Set<String> lists = new HashSet<>();
+        for (Made made : versions) {
+            if (made.head().version() >= from && made.head().version() <= through) {
+                made.table().metadata().snapshots().stream()
+                        .filter(snapshot -> lists.add(snapshot.manifestListLocation()))
+                        .forEach(snapshot -> files.addAll(world.lake.reachedBy(made.table(), snapshot)));
+            }
+        }
+        return files;
+    }
+}

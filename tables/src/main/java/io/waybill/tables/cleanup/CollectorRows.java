@@ -1,0 +1,108 @@
+package io.waybill.tables.cleanup;
+
+import com.google.common.collect.Lists;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.Head;
+import io.waybill.tables.state.Root;
+import io.waybill.tables.state.RowKind;
+import io.waybill.tables.state.Uncollected;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that the collector writes for one table, apart from its versions. Each states a fact that stays true, so it does
+ * no harm if it lands late or twice.
+ */
+public record CollectorRows(Ledger ledger, long tableId) {
+    private static final int ROWS_PER_COMMAND = 1000;
+
+    /**
+     * Says that a version had landed by a time. Expiries are dated so, after the fact, because a command can reach the log
+     * hours after its node read the clock, and readers and backups have its snapshots until then.
+     */
+    public record Sighting(long version, long atMillis) {}
+
+    /** Dates the expiries that have no sighting yet. */
+    public void sightExpiries() {
+        Head head = Head.read(ledger.rows(), tableId);
+        long sighted = sightings().stream().mapToLong(Sighting::version).max().orElse(0);
+        if (head != null && Uncollected.areAtLeast(1, sighted, head.version(), ledger.rows(), tableId)) {
+            Parallel.await(ledger.sync());
+            long latest = ledger.possibleLagMillis() + ledger.now();
+            write(List.of(new Edit.Put(
+                    sightingKey(head.version()), new Packer().number(latest).pack())));
+        }
+    }
+
+    /** Oldest version first. */
+    public List<Sighting> sightings() {
+        List<Sighting> all = new ArrayList<>();
+        ledger.rows()
+                .scan(
+                        sightingKey(0),
+                        sightingKey(Long.MAX_VALUE),
+                        (key, row) -> all.add(new Sighting(numberIn(key), new Unpacker(row).number())));
+        return all;
+    }
+
+    /** Deletes the rows of snapshots that have had their look, and the sightings that date no other. */
+    void forget(List<Uncollected> collected) {
+        write(collected.stream()
+                .flatMap(it -> Stream.of(differenceKey(it.root().serial()), it.key(tableId)))
+                .<Edit>map(Edit.Delete::new)
+                .toList());
+        write(sightings().stream()
+                .takeWhile(it -> !Uncollected.areAtLeast(1, 0, it.version, ledger.rows(), tableId))
+                .<Edit>map(it -> new Edit.Delete(sightingKey(it.version)))
+                .toList());
+    }
+
+    /** The hashes of a link's difference, or null unless they were remembered for this very heir. */
+    @Nullable
+    List<Long> recall(Differences.Link link) {
+        Root heir = link.heir();
+        byte[] row = ledger.rows().get(differenceKey(link.snapshot().serial()));
+        if (heir == null || row == null) {
+            return null;
+        }
+        Unpacker in = new Unpacker(row);
+        return in.number() == heir.serial() ? in.untilEnd(Unpacker::fixed) : null;
+    }
+
+    /** @param hashes all of the {@linkplain Differences#exact exact} difference */
+    Edit remembering(Root snapshot, Root heir, Collection<Long> hashes) {
+        Packer out = new Packer().number(heir.serial());
+        hashes.stream().sorted().forEach(out::fixed);
+        return new Edit.Put(differenceKey(snapshot.serial()), out.pack());
+    }
+
+    /** Writes nothing to a table that has been erased, or whose rows have been abandoned. */
+    void write(List<Edit> edits) {
+        Condition inUse = new Condition.StartsWith(Uncollected.flagKey(tableId), new byte[0]);
+        for (List<Edit> some : Lists.partition(edits, ROWS_PER_COMMAND)) {
+            Parallel.await(ledger.propose(new Command(null, List.of(inUse), some)));
+        }
+    }
+
+    private byte[] sightingKey(long version) {
+        return RowKind.COLLECTOR.of(tableId).tag('s').fixed(version).pack();
+    }
+
+    private byte[] differenceKey(long serial) {
+        return RowKind.COLLECTOR.of(tableId).tag('d').fixed(serial).pack();
+    }
+
+    private static long numberIn(byte[] key) {
+        return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
+    }
+}
