@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,6 +113,25 @@ class FaultyGatewayTest {
         AtomicInteger tries = new AtomicInteger();
         gateway = (method, _) -> reply(method, tries.getAndIncrement() == 0 ? status : 200, "");
         assertThatThrownBy(() -> io.deleteFile(FILE)).isInstanceOf(UncheckedIOException.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 502, 504})
+    void aBatchOfDeletionsThatOnlyAGatewayAnswersFailsAndIsNotSentAgain(int status) {
+        AtomicInteger tries = new AtomicInteger();
+        gateway = (method, _) -> reply(method, tries.getAndIncrement() == 0 ? status : 200, "");
+        assertThatThrownBy(() -> io.deleteFiles(List.of(FILE, FILE + 2)))
+                .isInstanceOf(BulkDeletionFailureException.class);
+        assertThat(tries).hasValue(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, ''", "501, ''", "200, <DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>"})
+    void aBatchOfDeletionsThatStorageRefusesGoesOneFileAtATime(int status, String body) {
+        AtomicInteger tries = new AtomicInteger();
+        gateway = (method, _) -> tries.getAndIncrement() == 0 ? reply(method, status, body) : reply(method, 200, "");
+        io.deleteFiles(List.of(FILE, FILE + 2));
+        assertThat(tries).hasValue(3);
     }
 
     @Test

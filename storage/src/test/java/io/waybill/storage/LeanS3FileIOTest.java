@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.util.SerializationUtil;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,23 @@ class LeanS3FileIOTest extends BlobServiceContract {
         assertThat(file.newStream().readAllBytes()).hasSize(5000);
         assertThat(file.getLength()).isEqualTo(5000);
         assertThat(requests()).containsExactly(before.get(0) + 1, before.get(1) + 1, before.get(2));
+    }
+
+    @Test
+    void aThousandDeletionsAreOneRequestAndOddNamesGoAlone() {
+        List<String> files = new ArrayList<>();
+        Stream.of("plain", "a&b<c>", "trailing ", "line\nbreak")
+                .forEach(name -> files.add(write(io, root + name, new byte[1])));
+        String neighbour = write(io, root + "trailing", new byte[1]);
+        IntStream.range(0, 1500).forEach(i -> files.add(root + i));
+        long posts = service.requests("POST");
+        long deletes = service.requests("DELETE");
+
+        io.deleteFiles(files);
+
+        assertThat(service.requests("POST") - posts).isEqualTo(2);
+        assertThat(service.requests("DELETE") - deletes).isEqualTo(2);
+        assertThat(io.listPrefix(root)).extracting(FileInfo::location).containsExactly(neighbour);
     }
 
     @Test

@@ -143,13 +143,13 @@ final class Deleter {
                                 it -> mayHaveLeftBeforeRestore(it.getKey(), file.tableUuid(), List.of(it.getValue()))))
                 .toList();
         Stream<String> directories = files.stream().map(file -> Locations.directoryOf(file.location()));
-        locks.during(directories, Lists.transform(unshared, Garbage::location), warehouse, delete -> {
+        locks.during(directories, Lists.transform(unshared, Garbage::location), warehouse, deletions -> {
             if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
                 return; // A table has just been registered. The next sweep reads it first.
             }
             warehouse.parallel().forEach(unshared, file -> {
                 if (isUnshared(file)) {
-                    delete.accept(file.location());
+                    deletions.delete(file.location());
                 }
             });
             List<Edit> done = Lists.transform(files, file -> new Edit.Delete(file.key()));

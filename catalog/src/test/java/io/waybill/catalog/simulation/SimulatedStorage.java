@@ -9,15 +9,15 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
-import org.apache.iceberg.io.SupportsPrefixOperations;
 
 /** One caller's access to the blob store. */
-final class SimulatedStorage implements SupportsPrefixOperations {
+final class SimulatedStorage implements DelegateFileIO {
     private static final long serialVersionUID = 1;
 
     /** @param get returns null for a file that is not there */
@@ -49,6 +49,12 @@ final class SimulatedStorage implements SupportsPrefixOperations {
     @Override
     public void deleteFile(String location) {
         change(() -> store.delete.accept(location));
+    }
+
+    /** It can fail after any of the files. */
+    @Override
+    public void deleteFiles(Iterable<String> locations) {
+        locations.forEach(this::deleteFile);
     }
 
     @Override

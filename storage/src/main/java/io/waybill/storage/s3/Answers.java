@@ -38,6 +38,8 @@ final class Answers {
             return false;
         } else if (request.method().equals(HttpMethod.DELETE)) {
             return response.body().length == 0;
+        } else if (request.method().equals(HttpMethod.POST)) {
+            return DeleteObjects.isResult(response);
         } else if (request.method().equals(HttpMethod.PUT)) {
             // Its type says nothing: some stores call their empty reply HTML.
             return response.isStorages()
@@ -58,7 +60,7 @@ final class Answers {
     /** Whether an error may be gone at the next try. A success that is no answer is a gateway's page. */
     static boolean mayPass(Response error) {
         return error.status() < 300
-                || error.status() >= 500
+                || (error.status() >= 500 && !StorageReplies.isDenial(error.status()))
                 || saysSlowDown(error)
                 || PASSING_ERRORS.contains(codeOf(error));
     }

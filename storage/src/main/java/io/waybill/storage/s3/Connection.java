@@ -64,7 +64,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                     request.target(),
                     Unpooled.wrappedBuffer(Integer.MAX_VALUE, request.body().toArray(byte[][]::new)));
             next.headers.forEach(http.headers()::add);
-            if (request.method().equals(HttpMethod.PUT)) {
+            if (request.hasBody()) {
                 HttpUtil.setContentLength(http, request.length());
             }
             sent = channel.writeAndFlush(http).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
@@ -111,8 +111,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             body.add(ByteBufUtil.getBytes(part.content()));
             if (part instanceof LastHttpContent) {
                 // A refusal can come before the upload's end, and whatever followed would wait behind the rest.
-                boolean refusedUpload =
-                        head.status().code() >= 300 && current.request.method().equals(HttpMethod.PUT);
+                boolean refusedUpload = head.status().code() >= 300 && current.request.hasBody();
                 finish(current, head, sent.isSuccess() && HttpUtil.isKeepAlive(head) && !refusedUpload);
             }
         }

@@ -2,6 +2,7 @@ package io.waybill.storage.s3;
 
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpMethod;
 import io.waybill.storage.WholeFileIO;
@@ -13,12 +14,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.FileInfo;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Files in S3, most operations a single request. {@link S3Settings} has its properties. */
 public final class LeanS3FileIO extends WholeFileIO {
     private static final long serialVersionUID = 1;
+    private static final Logger LOG = LoggerFactory.getLogger(LeanS3FileIO.class);
     private static final List<byte[]> NO_BODY = List.of();
 
     private transient volatile @Nullable S3Client client;
@@ -87,6 +93,40 @@ public final class LeanS3FileIO extends WholeFileIO {
     @Override
     protected void delete(String location) throws IOException {
         call(HttpMethod.DELETE, location, NO_BODY);
+    }
+
+    /** Sends a thousand files in one request, and one at a time those that storage does not take so. */
+    @Override
+    public void deleteFiles(Iterable<String> locations) {
+        int failures = 0;
+        for (List<String> some : Iterables.partition(locations, DeleteObjects.MAX_FILES)) {
+            failures += some.stream()
+                    .map(S3Location::ofFile)
+                    .collect(Collectors.groupingBy(
+                            file -> List.of(file.bucket(), client().shardOf(file), DeleteObjects.canName(file))))
+                    .values()
+                    .stream()
+                    .mapToInt(this::deleteBatch)
+                    .sum();
+        }
+        if (failures > 0) {
+            throw new BulkDeletionFailureException(failures);
+        }
+    }
+
+    /** Returns how many of the files may be left. */
+    private int deleteBatch(List<S3Location> files) {
+        try {
+            if (files.size() == 1 || !DeleteObjects.canName(files.getFirst()) || !client().deleteAll(files)) {
+                super.deleteFiles(Lists.transform(files, S3Location::toString));
+            }
+            return 0;
+        } catch (BulkDeletionFailureException e) {
+            return e.numberFailedObjects();
+        } catch (IOException e) {
+            LOG.warn("Cannot delete {} files: {}", files.size(), e.getMessage());
+            return files.size();
+        }
     }
 
     /** The prefix is text, as in Iceberg's S3FileIO: end it with a slash to mean a directory. */

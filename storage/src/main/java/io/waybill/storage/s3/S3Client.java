@@ -106,6 +106,27 @@ final class S3Client implements AutoCloseable {
                 senderOf(HttpMethod.GET, file, length));
     }
 
+    /**
+     * Deletes files of one bucket and shard with one request. Returns false if storage has refused the request or some of the
+     * files, so that no deletion is still on its way.
+     */
+    boolean deleteAll(List<S3Location> files) throws IOException {
+        List<byte[]> body = List.of(DeleteObjects.body(files));
+        S3Request request = S3Request.of(
+                HttpMethod.POST,
+                shardOf(files.getFirst()),
+                settings.pathStyle(),
+                files.getFirst().withKey(""),
+                Map.of("delete", ""),
+                Map.of(DIGEST, md5Of(body), "content-type", "application/xml"),
+                body);
+        try {
+            return DeleteObjects.deletedAll(send(request, afterHedgedWritesOf(files)));
+        } catch (AccessDeniedException _) {
+            return false;
+        }
+    }
+
     ListPage list(URI endpoint, S3Location prefix, String token) throws IOException {
         Map<String, String> parameters =
                 new HashMap<>(Map.of("list-type", "2", "encoding-type", "url", "prefix", prefix.key()));
@@ -130,7 +151,7 @@ final class S3Client implements AutoCloseable {
         return Base64.getEncoder().encodeToString(md5.hash().asBytes());
     }
 
-    private URI shardOf(S3Location file) {
+    URI shardOf(S3Location file) {
         List<URI> shards = settings.endpoints();
         return shards.get(Hashing.consistentHash(file.key().hashCode(), shards.size()));
     }
@@ -138,16 +159,22 @@ final class S3Client implements AutoCloseable {
     private Sender senderOf(HttpMethod method, S3Location file, long bytes) {
         Predicate<String> mayHedgeWrite = isWrittenOnce;
         if (method.equals(HttpMethod.DELETE)) {
-            return call -> {
-                hedger.awaitLosers(file);
-                return Sender.ONCE.send(call);
-            };
+            return afterHedgedWritesOf(List.of(file));
         } else if (mayHedgeWrite == null || bytes > MAX_HEDGED_BYTES) {
             return Sender.ONCE;
         } else if (method.equals(HttpMethod.PUT)) {
             return mayHedgeWrite.test(file.toString()) ? call -> hedger.write(file, bytes, call) : Sender.ONCE;
         }
         return hedger::read;
+    }
+
+    private Sender afterHedgedWritesOf(List<S3Location> files) {
+        return call -> {
+            for (S3Location file : files) {
+                hedger.awaitLosers(file);
+            }
+            return Sender.ONCE.send(call);
+        };
     }
 
     private Response send(S3Request request, Sender sender) throws IOException {
@@ -183,7 +210,8 @@ final class S3Client implements AutoCloseable {
      * of which every try was refused fails with an {@link AccessDeniedException}.
      */
     private Response persist(S3Request request, Sender first) throws IOException, InterruptedException {
-        boolean isDeletion = request.method().equals(HttpMethod.DELETE);
+        boolean isDeletion =
+                request.method().equals(HttpMethod.DELETE) || request.method().equals(HttpMethod.POST);
         boolean isDeniedDeletion = isDeletion;
         for (int attempt = 0; ; ) {
             Instant signedAt = Instant.now().plus(clockError);

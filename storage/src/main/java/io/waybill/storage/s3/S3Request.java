@@ -59,6 +59,10 @@ record S3Request(
                 method, endpoint, prefix + endpoint.getHost(), path, query, all, body, new AtomicReference<>());
     }
 
+    boolean hasBody() {
+        return method.equals(HttpMethod.PUT) || method.equals(HttpMethod.POST);
+    }
+
     long length() {
         long length = 0;
         for (byte[] block : body) {

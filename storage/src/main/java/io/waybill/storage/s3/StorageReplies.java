@@ -47,9 +47,9 @@ final class StorageReplies {
         return status != 502 && status != 504 && status >= 400;
     }
 
-    /** Whether a request was refused before any work on it. A 5xx or a timeout, 408 or 499, may have come after some. */
+    /** Whether a request was refused before any work on it, as one that is not implemented is. Another 5xx or a timeout, 408 or 499, may have come after some. */
     static boolean isDenial(int status) {
-        return status / 100 == 4 && status != 408 && status != 499;
+        return (status / 100 == 4 && status != 408 && status != 499) || status == 501;
     }
 
     /** A gateway may keep its pages in S3. No file of a table is HTML. */

@@ -119,7 +119,7 @@ public record DeletionLocks(Ledger ledger) {
      * @param files all that it may delete. Each, or its directory, is among the paths
      * @param work must ask again which tables name the files, delete only through its argument, and leave nothing running
      */
-    public void during(Stream<String> paths, List<String> files, Warehouse warehouse, Consumer<Consumer<String>> work) {
+    public void during(Stream<String> paths, List<String> files, Warehouse warehouse, Consumer<Deletions> work) {
         List<Long> hashes = paths.map(DeletionLocks::hash).distinct().toList();
         if (hashes.isEmpty()) {
             return;
@@ -136,7 +136,7 @@ public record DeletionLocks(Ledger ledger) {
                 try {
                     // A restore to the archive's end must not bring back a table that names these files.
                     Parallel.await(ledger.archived());
-                    work.accept(batch::delete);
+                    work.accept(batch);
                 } finally {
                     release(before, held, batch.inDoubt(), batch.outcome(running));
                 }
@@ -176,8 +176,16 @@ public record DeletionLocks(Ledger ledger) {
         return seen.size() < LOCKS_PER_SCAN ? 0 : seen.getLast().path;
     }
 
+    /** The way to storage for work that holds locks. */
+    public interface Deletions {
+        void delete(String file);
+
+        /** In any order, with as few requests as storage allows. */
+        void deleteAll(List<String> files);
+    }
+
     /** The deletions under one set of locks. */
-    private final class Batch {
+    private final class Batch implements Deletions {
         private final long startMillis;
         private final Set<Long> locked;
         private final Warehouse warehouse;
@@ -191,7 +199,8 @@ public record DeletionLocks(Ledger ledger) {
         }
 
         /** It tries again itself, since a FileIO that did so would hide that the first try is still on its way. */
-        void delete(String file) {
+        @Override
+        public void delete(String file) {
             byte[] unanswered = UnfinishedDeletions.unansweredKey(hash(file));
             for (int tries = 1; !tryToDelete(file, tries == TRIES_PER_FILE); tries++) {
                 if (locked.contains(hash(file))) {
@@ -204,10 +213,30 @@ public record DeletionLocks(Ledger ledger) {
             }
         }
 
-        private boolean tryToDelete(String file, boolean isLastTry) {
+        @Override
+        public void deleteAll(List<String> files) {
+            if (files.size() <= 2 || !warehouse.deletesInBulk()) {
+                warehouse.parallel().forEach(files, this::delete);
+                return;
+            }
+            // A bulk deletion does not say why it failed. One file goes alone, so that a denial puts no others in
+            // doubt.
+            delete(files.getFirst());
+            List<String> rest = files.subList(1, files.size());
+            requireTimeToStart();
+            failed.addAll(rest);
+            warehouse.deleteInBulk(rest);
+            rest.forEach(failed::remove);
+        }
+
+        private void requireTimeToStart() {
             if (currentMillis() > startMillis + TIME_TO_START_MILLIS) {
                 throw new UnavailableException("Deleting a batch of files has taken too long");
             }
+        }
+
+        private boolean tryToDelete(String file, boolean isLastTry) {
+            requireTimeToStart();
             boolean noneIsOnItsWay = failed.add(file);
             try {
                 warehouse.delete(file);

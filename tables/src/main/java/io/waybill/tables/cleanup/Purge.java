@@ -73,7 +73,7 @@ public final class Purge {
                 Stream.concat(locked.stream(), locked.stream().map(Locations::directoryOf)),
                 locked,
                 warehouse,
-                delete -> each.accept(deletable(locked), delete));
+                deletions -> each.accept(deletable(locked), deletions::delete));
     }
 
     private List<String> deletable(List<String> files) {

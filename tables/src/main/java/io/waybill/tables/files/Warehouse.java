@@ -28,6 +28,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SupportsBulkOperations;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
@@ -373,6 +374,22 @@ public final class Warehouse {
             throw new StorageException(location, e);
         } finally {
             room.release(kilobytes);
+        }
+    }
+
+    public boolean deletesInBulk() {
+        return io instanceof SupportsBulkOperations;
+    }
+
+    /** Only if it {@link #deletesInBulk}. After a failure any of the deletions may still be on its way. */
+    public void deleteInBulk(List<String> locations) {
+        try {
+            if (mayDelete.getAsBoolean()) {
+                ((SupportsBulkOperations) io)
+                        .deleteFiles(locations.stream().filter(this::contains).toList());
+            }
+        } catch (RuntimeException e) {
+            throw new StorageException(locations.getFirst(), e);
         }
     }
 
