@@ -25,8 +25,7 @@ import org.apache.iceberg.TableProperties;
  * Puffin files with several vectors, a branch, rollbacks, cherry-picks, and paths that go and come back.
  */
 final class RandomHistory {
-    final Table table;
-
+    private final Table table;
     private final TestCatalog catalog;
     private final int formatVersion;
     private final Random random;

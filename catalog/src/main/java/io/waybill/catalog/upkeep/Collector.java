@@ -11,10 +11,13 @@ import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.CollectorRows;
 import io.waybill.tables.cleanup.CollectorRows.Sighting;
+import io.waybill.tables.cleanup.DeletionLocks;
+import io.waybill.tables.cleanup.Disposal;
 import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.time.Duration;
@@ -24,6 +27,8 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a managed table gets a {@link Look}, which of its expired snapshots are due, and in which directories their
@@ -34,7 +39,15 @@ public final class Collector {
     /** In which a reader can finish with a snapshot that has expired. */
     private static final Duration GRACE = Duration.ofHours(1);
 
+    /** How long a due snapshot may wait for others, with which to share the cost of a look. */
+    private static final Duration LONGEST_WAIT = Duration.ofDays(1);
+
+    /** After this a table gets no further look until the others have had theirs. */
+    private static final Duration TIME_PER_TABLE = Duration.ofMinutes(1);
+
     private static final int FILES_PER_LOOK = 200_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
     private final Ledger ledger;
     private final Pipeline pipeline;
@@ -91,6 +104,36 @@ public final class Collector {
         }
         CollectorRows rows = new CollectorRows(ledger, table.id());
         rows.sightExpiries();
+        List<Sighting> due = due(rows);
+        if (!due.isEmpty() && wantsLook(table, due) && deleter.prepare()) {
+            collect(named, rows, due.getLast().version());
+        }
+    }
+
+    private boolean wantsLook(TableState table, List<Sighting> due) {
+        return due.getFirst().atMillis()
+                        < ledger.now() - GRACE.plus(LONGEST_WAIT).toMillis()
+                || Look.isWorthwhile(table, due.getLast().version(), ledger.rows(), warehouse);
+    }
+
+    private void collect(Changed named, CollectorRows rows, long dueThrough) {
+        List<String> inside = directories(named);
+        if (inside == null) {
+            return;
+        }
+        if (inside.isEmpty()) {
+            LOG.info(
+                    "The expired files of {} stay, since another table may name them or the catalog cannot read the table",
+                    MetadataJson.quote(named.name().toString()));
+            rows.spare(dueThrough);
+            return;
+        }
+        Disposal disposal = new Disposal(warehouse, new DeletionLocks(ledger), () -> directories(named));
+        long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
+        Look look;
+        do {
+            look = new Look(rows, warehouse, dueThrough, FILES_PER_LOOK);
+        } while (disposal.carryOut(look) && !look.isWhole() && ledger.now() < deadline);
     }
 
     /** Lists what a look would delete now, worthwhile or not. Returns null if the table would get none. */

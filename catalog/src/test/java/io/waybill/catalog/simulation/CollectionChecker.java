@@ -19,7 +19,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Holds the collector against {@link Reachability}, over the versions that the log made. It reads none of the collector's rows. */
 final class CollectionChecker {
-    private static final Duration GRACE = Duration.ofHours(1).minusMillis(SimulatedLog.TICK_MILLIS);
+    static final Duration GRACE = Duration.ofHours(1).minusMillis(SimulatedLog.TICK_MILLIS);
 
     private final World world;
     private final Truth truth;
@@ -41,6 +41,21 @@ final class CollectionChecker {
                 world.coverage.add("dry run failed");
             } catch (Refusal _) {
                 world.coverage.add("dry run met a lost file");
+            }
+        }
+    }
+
+    /** Called once every expired snapshot is long due, and the collector has run without faults. */
+    void checkNothingIsLeft() {
+        for (Version table : truth.now().tables().values()) {
+            List<Made> versions = truth.versionsOf(table.id());
+            Set<String> unreached =
+                    Sets.difference(reachedBy(versions, 0, Long.MAX_VALUE), world.lake.reachedBy(table));
+            if (!unreached.isEmpty() && !mayKeepFiles(versions)) {
+                List<String> left =
+                        unreached.stream().filter(file -> isLeftIn(table, file)).toList();
+                EXACT_COLLECTION.check(left.isEmpty(), "%s has stranded %s", table.name(), left);
+                world.coverage.add("collected to the last file");
             }
         }
     }

@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import static io.waybill.catalog.simulation.ReplyChecker.DAY_MILLIS;
 
+import io.waybill.catalog.names.Managed;
 import io.waybill.tables.files.Uploads;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,6 +55,26 @@ final class DeletionChecker {
         requireUnreached(location, undroppable, "can be undropped");
         requireUnreached(location, backedUp.get(), "is in a held backup");
         requireUnreached(location, departed.stream().map(Departure::table).toList(), "was unregistered");
+        if (!location.endsWith(".metadata.json")) {
+            truth.now().tables().values().stream()
+                    .filter(table -> table.metadata().propertyAsBoolean(Managed.PROPERTY, false))
+                    .forEach(table -> requireItsHour(location, truth.versionsOf(table.id())));
+        }
+    }
+
+    /** A reader of a managed table has an hour in which to finish with a version. */
+    private void requireItsHour(String location, List<Truth.Made> versions) {
+        long hourAgo = world.scheduler.millis() - CollectionChecker.GRACE.toMillis();
+        List<Version> recent = versions.stream()
+                .filter(it -> it.atMillis() > hourAgo && it.previous() != null)
+                .map(it -> it.previous().table())
+                .toList();
+        requireUnreached(location, recent, "was current within the hour");
+        if (versions.stream()
+                .anyMatch(it -> reached.computeIfAbsent(it.table(), world.lake::reachedBy)
+                        .contains(location))) {
+            world.coverage.add(world.weather.isFaulty() ? "file collected under faults" : "file collected");
+        }
     }
 
     private void requireUnreached(String location, Collection<Version> tables, String why) {

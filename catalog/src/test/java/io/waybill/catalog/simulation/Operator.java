@@ -93,7 +93,11 @@ final class Operator {
         CompletableFuture<Void> done = new CompletableFuture<>();
         cluster.atAnyNode((ledger, _) -> {
             while (ClusterFormat.inForce(ledger.rows()) < ClusterFormat.NEWEST) {
-                new ClusterFormat(ledger, "all", ClusterFormat.NEWEST).negotiate(Set.of("all"));
+                try {
+                    new ClusterFormat(ledger, "all", ClusterFormat.NEWEST).negotiate(Set.of("all"));
+                } catch (UnavailableException _) {
+                    // A node that has just started may lag for longer than a proposal waits.
+                }
             }
             done.complete(null);
         });

@@ -77,6 +77,10 @@ final class Simulation {
         finish(start(clients.subList(0, 1), this::setUp));
         for (int burst = 0; burst < BURSTS; burst++) {
             burst();
+            if (hasManagedTables()) {
+                // So that this burst's expiries are due in the next, under its faults.
+                collect();
+            }
             scheduler.skip(scheduler.pick(GAPS));
             world.log.tick();
             scheduler.runUntil(() -> false, Duration.ofSeconds(1));
@@ -110,6 +114,7 @@ final class Simulation {
         cluster.atAnyCatalog(collection::checkDryRuns);
         idle();
         collect();
+        collection.checkNothingIsLeft();
     }
 
     private void collect() {
@@ -146,6 +151,9 @@ final class Simulation {
             }
             if (hasManagedTables() && scheduler.chance(0.2)) {
                 cluster.atAnyCatalog(collection::checkDryRuns);
+            }
+            if (hasManagedTables() && scheduler.chance(0.2)) {
+                cluster.atAnyCatalog(catalog -> catalog.sweep(Chore.COLLECTION, _ -> true));
             }
             operator.duringWork();
         }

@@ -55,10 +55,23 @@ public record CollectorRows(Ledger ledger, long tableId) {
         return all;
     }
 
+    /** Deletes the rows of the snapshots that had expired by a version, and so leaves their files for good. */
+    public void spare(long throughVersion) {
+        forget(Uncollected.after(0, ledger.rows(), tableId).stream()
+                .filter(it -> it.version() <= throughVersion)
+                .toList());
+    }
+
+    boolean has(Uncollected snapshot) {
+        return ledger.rows().get(snapshot.key(tableId)) != null;
+    }
+
     /** Deletes the rows of snapshots that have had their look, and the sightings that date no other. */
     void forget(List<Uncollected> collected) {
         write(collected.stream()
-                .flatMap(it -> Stream.of(differenceKey(it.root().serial()), it.key(tableId)))
+                .flatMap(it -> it.snapshot() == null
+                        ? Stream.of(it.key(tableId))
+                        : Stream.of(differenceKey(it.snapshot().serial()), it.key(tableId)))
                 .<Edit>map(Edit.Delete::new)
                 .toList());
         write(sightings().stream()

@@ -45,7 +45,11 @@ final class FileWalk {
     }
 
     void visit(TableState table) {
-        table.list(ListKind.SNAPSHOTS).streamFrom(0).map(SnapshotInfo::of).forEach(this::visit);
+        table.list(ListKind.SNAPSHOTS)
+                .streamFrom(0)
+                .map(SnapshotInfo::of)
+                .map(SnapshotInfo::manifestList)
+                .forEach(this::visitList);
     }
 
     /** Whether it has met a file that exists but cannot be read, such as an encrypted one. */
@@ -53,8 +57,7 @@ final class FileWalk {
         return metUnreadableFile;
     }
 
-    private void visit(SnapshotInfo snapshot) {
-        String location = snapshot.manifestList();
+    void visitList(String location) {
         List<Manifest> list = new ArrayList<>();
         read(location, file -> list.addAll(ManifestListReader.read(file)));
         for (Manifest manifest : list) {

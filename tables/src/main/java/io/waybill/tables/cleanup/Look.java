@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One look by the collector at one table. It finds the files that the <em>due</em> snapshots reach, which expired no later
- * than some version, and strikes out those that any other snapshot reaches, retained or expired. It deletes nothing.
+ * than some version, and strikes out those that any other snapshot reaches, retained or expired. Only a
+ * {@link Disposal} deletes them.
  *
  * <p>A due snapshot that cannot be read only leaves files. Any other that cannot be read ends the look with a {@link Refusal}.
  */
@@ -41,7 +42,8 @@ public final class Look {
     private final Warehouse warehouse;
     private final Map<Long, Candidate> candidates = new ConcurrentHashMap<>();
     private final List<Uncollected> taken = new ArrayList<>();
-    private final Map<Long, Uncollected> due = new HashMap<>();
+    private final long dueThrough;
+    private final boolean isWhole;
 
     /** The newest version whose files have been struck out, and its newest snapshot that is not due. */
     private long version;
@@ -57,18 +59,10 @@ public final class Look {
     public Look(CollectorRows rows, Warehouse warehouse, long dueThrough, int maxFiles) {
         this.rows = rows;
         this.warehouse = warehouse;
+        this.dueThrough = dueThrough;
         Roots roots = newRoots();
-        roots.expired().stream()
-                .filter(it -> it.version() <= dueThrough)
-                .forEach(it -> due.put(it.root().serial(), it));
-        List<Root> all = snapshotsOf(roots).toList();
-        gather(
-                Differences.chain(all).stream()
-                        .filter(link -> isDue(link.snapshot()))
-                        .toList(),
-                maxFiles);
-        List<Link> kept =
-                Differences.chain(all.stream().filter(it -> !isDue(it)).toList());
+        isWhole = gather(roots, maxFiles);
+        List<Link> kept = Differences.chain(keptIn(roots));
         strikeChain(kept);
         strikeNamedBy(roots);
         newest = kept.isEmpty() ? null : kept.getLast().snapshot();
@@ -95,7 +89,7 @@ public final class Look {
 
     /** Whether it has taken every due snapshot. */
     public boolean isWhole() {
-        return taken.size() == due.size();
+        return isWhole;
     }
 
     /** The files that only due snapshots reach, inside some directories, in the order in which they may go. */
@@ -121,18 +115,63 @@ public final class Look {
                 .toList();
     }
 
-    private void gather(List<Link> links, int maxFiles) {
-        for (List<Link> batch : Differences.batches(links)) {
-            if (candidates.size() >= maxFiles) {
-                return;
-            }
-            Differences.ofWhatIsLeft(warehouse).read(batch, (_, level, file) -> add(level, file));
-            for (Link link : batch) {
-                taken.add(Objects.requireNonNull(due.get(link.snapshot().serial())));
-                taken.getLast().statistics().forEach(file -> add(Level.CONTENT, file));
-                add(Level.LIST, link.snapshot().list());
+    /**
+     * Strikes out what has landed since it last read the rows. Returns false if its snapshots' rows have gone, since others may
+     * then have landed and expired without leaving one.
+     */
+    boolean catchUp() {
+        Roots roots = newRoots();
+        if (!rows.has(taken.getFirst())) {
+            return false;
+        }
+        List<Link> links = new ArrayList<>();
+        Root struck = newest;
+        for (Root snapshot : keptIn(roots)) {
+            if (struck == null || snapshot.serial() > struck.serial()) {
+                // The chain runs backwards here, since it is the earlier snapshot whose files are all struck out.
+                links.add(new Link(snapshot, struck));
+                struck = snapshot;
             }
         }
+        Differences.batches(links)
+                .forEach(batch -> Differences.exact(warehouse).read(batch, (_, _, file) -> strike(file)));
+        strikeNamedBy(roots);
+        newest = struck;
+        return true;
+    }
+
+    void finish() {
+        rows.forget(taken);
+    }
+
+    /** Takes what is due, oldest first, and makes its files candidates. Returns whether it took all. */
+    private boolean gather(Roots roots, int maxFiles) {
+        Map<Root, Uncollected> due = new HashMap<>();
+        for (Uncollected removed : roots.removed().stream().filter(this::isDue).toList()) {
+            if (removed.snapshot() == null) {
+                take(removed, Level.CONTENT);
+            } else {
+                due.put(removed.snapshot(), removed);
+            }
+        }
+        List<Root> all =
+                Stream.concat(keptIn(roots).stream(), due.keySet().stream()).toList();
+        List<Link> links = Differences.chain(all).stream()
+                .filter(link -> due.containsKey(link.snapshot()))
+                .toList();
+        for (List<Link> batch : Differences.batches(links)) {
+            if (candidates.size() >= maxFiles) {
+                return false;
+            }
+            Differences.ofWhatIsLeft(warehouse).read(batch, (_, level, file) -> add(level, file));
+            batch.forEach(link -> take(Objects.requireNonNull(due.get(link.snapshot())), Level.LIST));
+        }
+        return true;
+    }
+
+    private void take(Uncollected due, Level level) {
+        taken.add(due);
+        add(level, due.file());
     }
 
     /** Strikes out what a chain's snapshots reach below their lists, and remembers the differences that it had to read. */
@@ -171,13 +210,11 @@ public final class Look {
         rows.write(edits);
     }
 
-    /** Strikes out the files that the rows themselves name, unless they name them for a due snapshot. */
+    /** Strikes out the files that the rows themselves name, apart from the rows that are due. */
     private void strikeNamedBy(Roots roots) {
         roots.looseFiles().forEach(this::strike);
-        snapshotsOf(roots).filter(it -> !isDue(it)).forEach(it -> strike(it.list()));
-        roots.expired().stream()
-                .filter(it -> !isDue(it.root()))
-                .forEach(it -> it.statistics().forEach(this::strike));
+        roots.retained().forEach(it -> strike(it.list()));
+        roots.removed().stream().filter(it -> !isDue(it)).forEach(it -> strike(it.file()));
         version = roots.version();
     }
 
@@ -185,12 +222,17 @@ public final class Look {
         return rows.ledger().read(all -> Roots.after(version, all, rows.tableId()));
     }
 
-    private static Stream<Root> snapshotsOf(Roots roots) {
-        return Stream.concat(roots.retained().stream(), roots.expired().stream().map(Uncollected::root));
+    /** The snapshots that are not due, in the order of landing. */
+    private List<Root> keptIn(Roots roots) {
+        Stream<Root> waiting =
+                roots.removed().stream().filter(it -> !isDue(it)).flatMap(it -> Stream.ofNullable(it.snapshot()));
+        return Stream.concat(roots.retained().stream(), waiting)
+                .sorted(Comparator.comparingLong(Root::serial))
+                .toList();
     }
 
-    private boolean isDue(Root snapshot) {
-        return due.containsKey(snapshot.serial());
+    private boolean isDue(Uncollected removed) {
+        return removed.version() <= dueThrough;
     }
 
     private void add(Level level, String file) {

@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Uncollected;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -12,7 +13,8 @@ import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
 
 /**
- * Deletes the files that a dropped table names, in the directories that it never shared. It reads no other table's
+ * Deletes the files that a dropped table or its {@link Uncollected} snapshots name,
+ * in the directories that it never shared. It reads no other table's
  * files. A manifest or a list goes only after the files that it names, so a purge that was interrupted can be run again.
  */
 public final class Purge {
@@ -47,6 +49,13 @@ public final class Purge {
         flush();
         FileWalk walk = new FileWalk(
                 warehouse, ownsData ? file -> queue(file, dataFiles) : _ -> {}, file -> queue(file, metadataFiles));
+        for (Uncollected removed : Uncollected.after(0, locks.ledger().rows(), table.id())) {
+            if (removed.snapshot() == null) {
+                queue(removed.file(), dataFiles);
+            } else {
+                walk.visitList(removed.file());
+            }
+        }
         walk.visit(table);
         flush();
         return ownsData && !walk.metUnreadableFile() && !sparedAny;

@@ -135,12 +135,12 @@ public final class Draft {
         return tablesByUuid.apply(definition().metadata().uuid());
     }
 
-    /** Tells it how to find out whether the table is managed, which it asks only if it expires a snapshot. */
+    /** Tells it how to find out whether the table is managed, which it asks only if it removes snapshots or statistics. */
     public void collectIf(Predicate<Definition> test) {
         isCollected = test;
     }
 
-    /** Whether the snapshots that it expires become {@link Uncollected}. */
+    /** Whether the snapshots and statistics that it removes become {@link Uncollected}. */
     public boolean isCollected() {
         return rows.get(Uncollected.flagKey(tableId)) != null || isCollected.test(definition());
     }
@@ -324,7 +324,7 @@ public final class Draft {
         Set<Long> gone = landed.stream().map(it -> it.receipt().snapshotId()).collect(Collectors.toSet());
         expired.addAll(gone);
         if (isCollected()) {
-            Uncollected.add(this, landed);
+            landed.forEach(it -> Uncollected.addSnapshot(this, it));
         }
         gone.stream()
                 .map(id -> RowKind.RETIRED.of(tableId).fixed(id).pack())
@@ -334,7 +334,7 @@ public final class Draft {
         lists.remove(
                 ListKind.SNAPSHOTS, landed.stream().map(Lineage.Landed::ordinal).toList());
         for (ListKind kind : List.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {
-            lists.removeAbout(kind, gone);
+            removeStatistics(kind, gone);
         }
         trimSnapshotLog(gone, landed.getLast().receipt().version());
     }
@@ -359,9 +359,16 @@ public final class Draft {
 
     /** Replaces a snapshot's statistics of one kind, or removes them. */
     public void setStatistics(ListKind kind, long snapshotId, @Nullable String json) {
-        lists.removeAbout(kind, Set.of(snapshotId));
+        removeStatistics(kind, Set.of(snapshotId));
         if (json != null) {
             lists.add(kind, snapshotId, json.getBytes(UTF_8));
+        }
+    }
+
+    private void removeStatistics(ListKind kind, Set<Long> snapshotIds) {
+        List<Entry> removed = lists.removeAbout(kind, snapshotIds);
+        if (!removed.isEmpty() && isCollected()) {
+            removed.forEach(entry -> Uncollected.addStatistics(this, entry));
         }
     }
 

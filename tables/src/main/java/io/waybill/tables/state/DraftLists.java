@@ -60,8 +60,8 @@ final class DraftLists {
         return list;
     }
 
-    /** Removes the entries about some snapshots. A commit may do so thousands of times, so the list is searched once. */
-    void removeAbout(ListKind kind, Set<Long> snapshotIds) {
+    /** Takes out the entries about some snapshots. A commit may do so thousands of times, so the list is searched once. */
+    List<Entry> removeAbout(ListKind kind, Set<Long> snapshotIds) {
         ListMultimap<Long, Long> index = indexes.computeIfAbsent(kind, _ -> {
             List<Long> ids = new ArrayList<>();
             List<Long> ordinals = get(kind).find(Long.MAX_VALUE, ids::add);
@@ -69,7 +69,14 @@ final class DraftLists {
             Streams.forEachPair(ids.stream(), ordinals.stream(), all::put);
             return all;
         });
-        snapshotIds.forEach(id -> remove(kind, index.removeAll(id)));
+        List<Long> ordinals =
+                snapshotIds.stream().flatMap(id -> index.removeAll(id).stream()).toList();
+        List<Entry> entries = ordinals.stream()
+                .flatMap(ordinal ->
+                        Stream.ofNullable(rows.get(kind.key(tableId, ordinal))).map(row -> Entry.read(ordinal, row)))
+                .toList();
+        remove(kind, ordinals);
+        return entries;
     }
 
     void remove(ListKind kind, List<Long> ordinals) {

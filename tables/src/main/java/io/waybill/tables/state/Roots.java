@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param version the table's
  * @param looseFiles every metadata file and statistics file that this version names, however old
  */
-public record Roots(long version, List<Root> retained, List<Uncollected> expired, List<String> looseFiles) {
+public record Roots(long version, List<Root> retained, List<Uncollected> removed, List<String> looseFiles) {
     /**
      * Reads the snapshots that have landed or expired after a version, which is 0 for all of them.
      *

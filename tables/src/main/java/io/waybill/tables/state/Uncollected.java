@@ -1,7 +1,5 @@
 package io.waybill.tables.state;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -12,18 +10,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The row of a snapshot that has expired, and whose files the collector has yet to look at. The version that expires the
- * snapshot writes it.
+ * The row of a snapshot or a statistics file that has left its table, and that the collector has yet to look at. The version
+ * that removes it writes the row.
  *
- * <p>While a table has any such row, every expiry writes them, managed or not. A snapshot that went without one could share
+ * <p>While a table has any such row, every removal writes them, managed or not. A snapshot that went without one could share
  * files with an earlier row's, and would lose them before its own time was up.
  *
- * @param version the first of the table's versions that lacks the snapshot
+ * @param version the first of the table's versions that lacks it
+ * @param ordinal that of its {@link Entry}
+ * @param file the snapshot's list, or the statistics file
  */
-public record Uncollected(long version, Root root, List<String> statistics) {
+public record Uncollected(
+        long version, long ordinal, String file, @Nullable Root snapshot) {
     /** The row that is there for as long as the table has any other of the collector's. */
     public static byte[] flagKey(long tableId) {
         return RowKind.COLLECTOR.of(tableId).pack();
@@ -35,37 +36,32 @@ public record Uncollected(long version, Root root, List<String> statistics) {
                 flagKey(tableId), RowKind.COLLECTOR.of(tableId).packEnd());
     }
 
-    /** Writes the rows of snapshots that a draft's lists are about to lose. */
-    static void add(Draft draft, List<Lineage.Landed> expired) {
-        ListMultimap<Long, String> statistics = ArrayListMultimap.create();
-        Stream.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)
-                .flatMap(kind -> draft.list(kind).stream())
-                .forEach(entry -> statistics.put(entry.snapshotId(), entry.field("statistics-path")));
-        Overlay rows = draft.lineage().rows();
-        rows.put(flagKey(draft.tableId()), new byte[0]);
-        for (Lineage.Landed landed : expired) {
-            long id = landed.receipt().snapshotId();
-            SnapshotInfo info = draft.lineage().snapshot(id);
-            if (info == null) {
-                return; // Another node has expired it since this draft's base, so the draft cannot land.
-            }
-            Root root = Root.of(info, landed);
-            Uncollected snapshot = new Uncollected(draft.receipt().version(), root, statistics.get(id));
-            rows.put(snapshot.key(draft.tableId()), snapshot.row());
+    /** Writes the row of a snapshot that a draft's lists are about to lose. */
+    static void addSnapshot(Draft draft, Lineage.Landed landed) {
+        SnapshotInfo snapshot = draft.lineage().snapshot(landed.receipt().snapshotId());
+        // Otherwise another node has expired it since this draft's base, so the draft cannot land.
+        if (snapshot != null) {
+            add(draft, landed.ordinal(), snapshot.manifestList(), Root.of(snapshot, landed));
         }
     }
 
+    static void addStatistics(Draft draft, Entry entry) {
+        add(draft, entry.ordinal(), entry.field("statistics-path"), null);
+    }
+
+    private static void add(Draft draft, long ordinal, String file, @Nullable Root snapshot) {
+        Uncollected removed = new Uncollected(draft.receipt().version(), ordinal, file, snapshot);
+        draft.lineage().rows().put(flagKey(draft.tableId()), new byte[0]);
+        draft.lineage().rows().put(removed.key(draft.tableId()), removed.row());
+    }
+
     /** Those that expired after a version, in the order of their expiry. */
-    static List<Uncollected> after(long version, Rows rows, long tableId) {
+    public static List<Uncollected> after(long version, Rows rows, long tableId) {
         int start = prefix(tableId).pack().length;
         List<Uncollected> found = new ArrayList<>();
         rows.scan(firstKey(tableId, version + 1), prefix(tableId).packEnd(), (key, row) -> {
             Unpacker name = new Unpacker(ByteBuffer.wrap(key, start, key.length - start));
-            Unpacker in = new Unpacker(row);
-            return found.add(new Uncollected(
-                    name.fixed(),
-                    new Root(name.fixed(), in.fixed(), SnapshotInfo.idOrNull(in.fixed()), in.text(), in.number()),
-                    in.untilEnd(Unpacker::text)));
+            return found.add(read(name.fixed(), name.fixed(), new Unpacker(row)));
         });
         return found;
     }
@@ -83,17 +79,26 @@ public record Uncollected(long version, Root root, List<String> statistics) {
     }
 
     public byte[] key(long tableId) {
-        return prefix(tableId).fixed(version).fixed(root.serial()).pack();
+        return prefix(tableId).fixed(version).fixed(ordinal).pack();
     }
 
     private byte[] row() {
-        Packer out = new Packer()
-                .fixed(root.id())
-                .fixed(Objects.requireNonNullElse(root.parentId(), Receipt.NO_SNAPSHOT))
-                .text(root.list())
-                .number(root.liveFiles());
-        statistics.forEach(out::text);
+        Packer out = new Packer().text(file);
+        if (snapshot != null) {
+            out.number(snapshot.serial())
+                    .fixed(snapshot.id())
+                    .fixed(Objects.requireNonNullElse(snapshot.parentId(), Receipt.NO_SNAPSHOT))
+                    .number(snapshot.liveFiles());
+        }
         return out.pack();
+    }
+
+    private static Uncollected read(long version, long ordinal, Unpacker in) {
+        String file = in.text();
+        Root snapshot = in.hasMore()
+                ? new Root(in.number(), in.fixed(), SnapshotInfo.idOrNull(in.fixed()), file, in.number())
+                : null;
+        return new Uncollected(version, ordinal, file, snapshot);
     }
 
     private static byte[] firstKey(long tableId, long version) {

@@ -1,0 +1,445 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.reflect.Reflection;
+import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Names;
+import io.waybill.catalog.simulation.Reachability;
+import io.waybill.catalog.upkeep.Chore;
+import io.waybill.catalog.upkeep.Collector;
+import io.waybill.ledger.BackupHolds;
+import io.waybill.tables.cleanup.CollectorRows;
+import io.waybill.tables.cleanup.DeletionLocks;
+import io.waybill.tables.cleanup.Disposal;
+import io.waybill.tables.cleanup.Look;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.RowKind;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.io.BulkDeletionFailureException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.SupportsBulkOperations;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The collector deletes what only a managed table's expired snapshots reach, and nothing else. */
+class ManagedTablesTest {
+    private static final TableIdentifier NAME = TableIdentifier.of(TestCatalog.NAMESPACE, "t");
+
+    /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
+    private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("managed.seeds", 6));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void storageEndsWithExactlyWhatIcebergReaches(int seed) {
+        raiseFormat();
+        Random random = new Random(seed);
+        RandomHistory history = new RandomHistory(catalog, 1 + seed % 3, properties(Managed.PROPERTY, "true"), random);
+        for (int round = 0; round < 4; round++) {
+            history.grow(15);
+            Set<String> before = reached();
+            double share = random.nextDouble();
+            expire(_ -> random.nextDouble() < share);
+            Set<String> unreached = Sets.difference(before, reached());
+            Set<String> others = Set.copyOf(Sets.difference(catalog.files, unreached));
+            makeDue();
+
+            Collector.DryRun dryRun = catalog.other.dryRunOfCollector(NAME);
+            assertThat(dryRun == null ? List.<String>of() : dryRun.files())
+                    .containsExactlyInAnyOrderElementsOf(unreached);
+            assertThat(catalog.files).containsAll(before);
+            sweep(catalog.owner);
+            assertThat(catalog.files).isEqualTo(others);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aTableIsManagedByItsNamespaceOrTheCatalogAndThenKeepsARetention(boolean byCatalog) {
+        raiseFormat();
+        DataFile erased = erase(catalog.create("t", properties(TableProperties.MAX_SNAPSHOT_AGE_MS, "1")));
+        assertThat(manage(byCatalog ? Namespace.empty() : TestCatalog.NAMESPACE, "true"))
+                .isEqualTo(200);
+        catalog.advance(Duration.ofMinutes(1));
+        catalog.owner.sweep(_ -> true);
+        collect();
+
+        assertThat(catalog.files).doesNotContain(erased.location()).containsAll(reached());
+    }
+
+    @Test
+    void aValueOtherThanTrueOrFalseIsRefused() {
+        assertThat(manage(TestCatalog.NAMESPACE, "yes")).isEqualTo(400);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true, true", "true, false, true", "true, true, false"})
+    void nothingIsRecordedOrDeletedWithoutTheClusterFormatThePropertyAndGc(boolean format, String managed, String gc) {
+        if (format) {
+            raiseFormat();
+        }
+        erase(catalog.create("t", properties(Managed.PROPERTY, managed, TableProperties.GC_ENABLED, gc)));
+        Set<String> before = reached();
+        expire(_ -> true);
+
+        assertThat(collectorRows()).isZero();
+        collect();
+        assertThat(catalog.files).containsAll(before);
+    }
+
+    @Test
+    void aFileStaysForAnHourAfterItsExpiryAndItsRowsGoWithIt() {
+        DataFile erased = expiredFile();
+        sweep(catalog.owner);
+        catalog.advance(Duration.ofMinutes(50));
+        sweep(catalog.owner);
+        assertThat(catalog.files).contains(erased.location());
+
+        catalog.advance(Duration.ofMinutes(11));
+        sweep(catalog.owner);
+        assertThat(catalog.files).doesNotContain(erased.location());
+        assertThat(collectorRows()).as("only the flag").isOne();
+    }
+
+    @Test
+    void aBackupKeepsTheFilesOfSnapshotsThatExpireAfterIt() {
+        DataFile erased = erase(managedTable());
+        BackupHolds.around(catalog.ledger, () -> {});
+        expire(_ -> true);
+        collect();
+        assertThat(catalog.files).contains(erased.location());
+
+        collect();
+        assertThat(catalog.files).as("once the hold has lapsed").doesNotContain(erased.location());
+    }
+
+    @Test
+    void aSnapshotThatExpiresWhileTheTableIsBrieflyUnmanagedStillGetsItsHour() {
+        Table table = managedTable();
+        DataFile file = catalog.newFile(0);
+        table.newAppend().appendFile(file).commit();
+        catalog.append("t");
+        expire(_ -> true);
+        makeDue();
+        table.updateProperties().set(Managed.PROPERTY, "false").commit();
+        table.newDelete().deleteFile(file).commit();
+        expire(_ -> true);
+        table.updateProperties().set(Managed.PROPERTY, "true").commit();
+
+        sweep(catalog.owner);
+        assertThat(catalog.files).contains(file.location());
+        collect();
+        assertThat(catalog.files).doesNotContain(file.location());
+    }
+
+    @Test
+    void aTableThatIsNoLongerManagedKeepsItsFilesAndLosesTheCollectorsRows() {
+        DataFile erased = expiredFile();
+        makeDue();
+        catalog.table("t", "owner").updateProperties().remove(Managed.PROPERTY).commit();
+        sweep(catalog.owner);
+
+        assertThat(catalog.files).contains(erased.location());
+        assertThat(collectorRows()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"t", "other"})
+    void aFileThatATableGainsDuringALookStays(String gainer) {
+        DataFile erased = erase(managedTable());
+        String list = catalog.load("t").snapshots().getFirst().manifestListLocation();
+        catalog.create("other", Map.of());
+        expire(_ -> true);
+        makeDue();
+        AtomicInteger status = new AtomicInteger();
+        catalog.beforeRead = file -> {
+            if (file.equals(list) && status.compareAndSet(0, 1)) {
+                status.set(append(gainer, erased));
+            }
+        };
+        sweep(catalog.other);
+
+        assertThat(status).hasValue(200);
+        assertThat(catalog.files).contains(erased.location()).containsAll(reached());
+    }
+
+    @Test
+    void aCommitCannotNameAFileThatTheCollectorIsDeleting() {
+        DataFile erased = expiredFile();
+        makeDue();
+        AtomicInteger status = new AtomicInteger();
+        sweep(catalog.newNodeThatDeletesAfter(file -> {
+            if (file.equals(erased.location())) {
+                status.set(append("t", erased));
+            }
+        }));
+
+        assertThat(status).hasValue(503);
+        assertThat(catalog.files).doesNotContain(erased.location()).containsAll(reached());
+    }
+
+    @Test
+    void aRetainedSnapshotThatCannotBeReadStopsAllDeletionUntilItCan() {
+        DataFile erased = expiredFile();
+        makeDue();
+        String manifest = catalog.load("t")
+                .currentSnapshot()
+                .allManifests(catalog.io)
+                .getFirst()
+                .path();
+        catalog.beforeRead = file -> {
+            if (file.equals(manifest)) {
+                throw new NotFoundException("No such file");
+            }
+        };
+        sweep(catalog.owner);
+        assertThat(catalog.files).contains(erased.location());
+
+        catalog.beforeRead = _ -> {};
+        sweep(catalog.owner);
+        assertThat(catalog.files).doesNotContain(erased.location());
+    }
+
+    @Test
+    void statisticsGoWithTheirSnapshotUnlessTheTableStillNamesThem() {
+        Table table = managedTable();
+        String own = catalog.touch();
+        String shared = catalog.touch();
+        Stream.of(own, shared, shared).forEach(file -> setStatistics(table, catalog.append("t"), file));
+        expire(_ -> true);
+        collect();
+
+        assertThat(catalog.files).contains(shared).doesNotContain(own);
+    }
+
+    @Test
+    void aStatisticsFileThatIsReplacedGoes() {
+        Table table = managedTable();
+        long id = catalog.append("t");
+        List<String> files = List.of(catalog.touch(), catalog.touch());
+        files.forEach(file -> setStatistics(table, id, file));
+        collect();
+
+        assertThat(catalog.files).contains(files.getLast()).doesNotContain(files.getFirst());
+    }
+
+    @Test
+    void aFileOutsideTheTablesOwnDirectoriesStays() {
+        raiseFormat();
+        DataFile erased = erase(catalog.create("t", Map.of(Managed.PROPERTY, "true")));
+        String list = catalog.load("t").snapshots().getFirst().manifestListLocation();
+        expire(_ -> true);
+        collect();
+
+        assertThat(catalog.files).contains(erased.location()).doesNotContain(list);
+    }
+
+    @Test
+    void aPurgeAlsoTakesTheFilesThatWereWaitingForALook() {
+        DataFile erased = expiredFile();
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner.sweep(_ -> true);
+
+        assertThat(catalog.files).doesNotContain(erased.location()).noneMatch(file -> file.endsWith(".avro"));
+    }
+
+    @Test
+    void looksThatEachTakeAPartOfTheDueSnapshotsLeaveNothing() {
+        raiseFormat();
+        new RandomHistory(catalog, 2, properties(Managed.PROPERTY, "true"), new Random(1)).grow(80);
+        Set<String> before = reached();
+        expire(snapshot -> snapshot.sequenceNumber() % 20 != 0);
+        Set<String> others = Set.copyOf(Sets.difference(catalog.files, Sets.difference(before, reached())));
+        Warehouse warehouse = new Warehouse(
+                catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
+        Disposal disposal = new Disposal(warehouse, new DeletionLocks(catalog.ledger), warehouse::roots);
+        List<Look> looks = new ArrayList<>();
+        do {
+            looks.add(new Look(new CollectorRows(catalog.ledger, tableId()), warehouse, Long.MAX_VALUE, 1));
+            assertThat(disposal.carryOut(looks.getLast())).isTrue();
+        } while (!looks.getLast().isWhole());
+
+        assertThat(looks).hasSizeGreaterThan(1);
+        assertThat(catalog.files).isEqualTo(others);
+    }
+
+    @Test
+    void aSecondLookReadsNoListOfTheHistoryThatTheFirstHasRead() {
+        managedTable();
+        List<Long> ids = Stream.generate(() -> catalog.append("t")).limit(80).toList();
+        List<Long> listsRead = new ArrayList<>();
+        for (List<Long> some : Lists.partition(ids.subList(0, 10), 5)) {
+            expire(snapshot -> some.contains(snapshot.snapshotId()));
+            makeDue();
+            catalog.reads.clear();
+            sweep(catalog.newNode());
+            listsRead.add(List.copyOf(catalog.reads).stream()
+                    .filter(file -> file.contains("snap-"))
+                    .count());
+        }
+
+        assertThat(listsRead.getFirst()).isGreaterThanOrEqualTo(80);
+        assertThat(listsRead.getLast())
+                .as("the five that are due, their heir and the newest")
+                .isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 422", "true, 200"})
+    void aFailedBulkDeletionBarsItsFilesUnlessStorageDeniesDeletions(boolean denies, int status) {
+        Table table = managedTable();
+        List<DataFile> erased = Stream.generate(() -> erase(table))
+                .limit(4)
+                .sorted(Comparator.comparing(DataFile::location))
+                .toList();
+        expire(_ -> true);
+        makeDue();
+        FileIO failing = Reflection.newProxy(SupportsBulkOperations.class, (_, method, arguments) -> {
+            if (method.getName().equals("deleteFiles")) {
+                throw new BulkDeletionFailureException(1);
+            } else if (denies && method.getName().equals("deleteFile")) {
+                throw new UncheckedIOException(new AccessDeniedException("403"));
+            }
+            return method.invoke(catalog.io, arguments);
+        });
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 1 << 20, 10);
+        sweep(new Catalog(catalog.ledger, failing, settings, Platform.system(), catalog.owner::handle));
+        catalog.advance(Duration.ofHours(1));
+        catalog.ledger.sync().join();
+
+        assertThat(append("t", erased.getLast())).isEqualTo(status);
+        sweep(catalog.owner);
+        assertThat(catalog.files).doesNotContain(erased.get(1).location()).containsAll(reached());
+    }
+
+    private Table managedTable() {
+        raiseFormat();
+        return catalog.create("t", properties(Managed.PROPERTY, "true"));
+    }
+
+    /** Makes the directory of the test's data files the table's own. */
+    private Map<String, String> properties(String... pairs) {
+        Map<String, String> all = new HashMap<>(Map.of("write.data.path", catalog.warehouse + "/data"));
+        Lists.partition(List.of(pairs), 2).forEach(pair -> all.put(pair.getFirst(), pair.getLast()));
+        return all;
+    }
+
+    private void raiseFormat() {
+        while (ClusterFormat.inForce(catalog.ledger.rows()) < 2) {
+            new ClusterFormat(catalog.ledger, "node", 2).negotiate(Set.of("node"));
+        }
+    }
+
+    private int manage(Namespace namespace, String value) {
+        byte[] body = "{\"updates\": {\"%s\": \"%s\"}}"
+                .formatted(Managed.PROPERTY, value)
+                .getBytes(UTF_8);
+        Caller caller = catalog.caller("admin", catalog.newKey(), null);
+        return catalog.owner
+                .handle(new Request(Operation.UPDATE_NAMESPACE, namespace, "", Map.of(), body, caller))
+                .status();
+    }
+
+    /** Adds a file and deletes it again. */
+    private DataFile erase(Table table) {
+        DataFile file = catalog.newFile(0);
+        table.newAppend().appendFile(file).commit();
+        table.newDelete().deleteFile(file).commit();
+        return file;
+    }
+
+    private DataFile expiredFile() {
+        DataFile file = erase(managedTable());
+        expire(_ -> true);
+        return file;
+    }
+
+    private static void setStatistics(Table table, long snapshotId, String file) {
+        table.refresh();
+        table.updateStatistics()
+                .setStatistics(new GenericStatisticsFile(snapshotId, file, 1, 1, List.of()))
+                .commit();
+    }
+
+    private int append(String table, DataFile file) {
+        return catalog.send(Operation.APPEND, table, TestCatalog.appendOf(file).toString())
+                .status();
+    }
+
+    /** As an engine that deletes nothing does. It spares the snapshots that refs name. */
+    private void expire(Predicate<Snapshot> wanted) {
+        TableMetadata base = catalog.load("t");
+        List<Long> ids = new ArrayList<>(base.snapshots().stream()
+                .filter(wanted)
+                .map(Snapshot::snapshotId)
+                .toList());
+        ids.removeAll(base.refs().values().stream().map(SnapshotRef::snapshotId).toList());
+        new TestOperations(catalog, "t", "engine")
+                .commit(base, TableMetadata.buildFrom(base).removeSnapshots(ids).build());
+    }
+
+    /** Without metadata files, which are not the collector's. */
+    private Set<String> reached() {
+        return Sets.filter(
+                new Reachability(catalog.io).of(catalog.load("t")), file -> !file.endsWith(".metadata.json"));
+    }
+
+    private void makeDue() {
+        sweep(catalog.owner);
+        catalog.advance(Duration.ofHours(26));
+    }
+
+    private void collect() {
+        makeDue();
+        sweep(catalog.owner);
+    }
+
+    private static void sweep(Catalog node) {
+        node.sweep(Chore.COLLECTION, _ -> true);
+    }
+
+    private long tableId() {
+        return Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+    }
+
+    private int collectorRows() {
+        AtomicInteger rows = new AtomicInteger();
+        RowKind.COLLECTOR.forEach(catalog.ledger.rows(), tableId(), (_, _) -> rows.incrementAndGet());
+        return rows.get();
+    }
+}
