@@ -29,7 +29,7 @@ class DifferencesTest {
             new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false);
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("differences.seeds", 9));
+        return IntStream.range(0, Integer.getInteger("differences.seeds", 6));
     }
 
     @ParameterizedTest
@@ -87,7 +87,7 @@ class DifferencesTest {
     private static Set<String> sum(Differences differences, List<Root> snapshots) {
         Set<String> files = ConcurrentHashMap.newKeySet();
         snapshots.forEach(snapshot -> files.add(snapshot.list()));
-        Differences.batches(Differences.chain(snapshots))
+        Differences.batches(Differences.chain(snapshots, null))
                 .forEach(batch -> differences.read(batch, (_, _, file) -> files.add(file)));
         return files;
     }

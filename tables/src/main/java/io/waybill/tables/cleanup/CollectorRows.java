@@ -10,6 +10,7 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Root;
+import io.waybill.tables.state.Roots;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Uncollected;
 import java.nio.ByteBuffer;
@@ -57,9 +58,14 @@ public record CollectorRows(Ledger ledger, long tableId) {
 
     /** Deletes the rows of the snapshots that had expired by a version, and so leaves their files for good. */
     public void spare(long throughVersion) {
-        forget(Uncollected.after(0, ledger.rows(), tableId).stream()
-                .filter(it -> it.version() <= throughVersion)
-                .toList());
+        new Roots(ledger, tableId, ROWS_PER_COMMAND)
+                .removed(0)
+                .map(page -> page.stream()
+                        .filter(it -> it.version() <= throughVersion)
+                        .toList())
+                .takeWhile(page -> !page.isEmpty())
+                .forEach(this::forget);
+        forget(List.of()); // An earlier call may have stopped between the last rows and their sightings.
     }
 
     boolean has(Uncollected snapshot) {

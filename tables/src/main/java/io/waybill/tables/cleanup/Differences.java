@@ -69,11 +69,15 @@ public final class Differences {
         return new Differences(warehouse, true);
     }
 
-    /** Gives each snapshot a later one as its heir: its first child among them, or else the next to land. Oldest first. */
-    public static List<Link> chain(Collection<Root> snapshots) {
+    /**
+     * Gives each snapshot a later one as its heir: its first child among them, or else the next to land. Oldest first.
+     *
+     * @param end the heir of the newest, whose own files the caller accounts for, or null to read the newest whole
+     */
+    public static List<Link> chain(Collection<Root> snapshots, @Nullable Root end) {
         Map<Long, Root> firstChildren = new HashMap<>();
         List<Link> links = new ArrayList<>();
-        Root next = null;
+        Root next = end;
         for (Root snapshot : snapshots.stream()
                 .sorted(Comparator.comparingLong(Root::serial).reversed())
                 .toList()) {
@@ -110,7 +114,7 @@ public final class Differences {
                                 visitor));
     }
 
-    private List<Manifest> listOf(Root snapshot) {
+    List<Manifest> listOf(Root snapshot) {
         List<Manifest> list = new ArrayList<>();
         open(snapshot.list(), file -> {
             ManifestListReader.forEach(file, list::add);

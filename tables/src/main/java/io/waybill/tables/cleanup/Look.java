@@ -1,6 +1,8 @@
 package io.waybill.tables.cleanup;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
@@ -10,6 +12,7 @@ import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Root;
 import io.waybill.tables.state.Roots;
@@ -19,9 +22,11 @@ import io.waybill.tables.state.Uncollected;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -38,34 +43,37 @@ public final class Look {
     /** A larger difference is read again at each look, so that a batch of them makes a command of at most 8 MB. */
     private static final int MAX_REMEMBERED_FILES = 32_000;
 
+    /** About how many an expired snapshot frees, with its list. */
+    private static final int FILES_PER_SNAPSHOT = 4;
+
     private final CollectorRows rows;
     private final Warehouse warehouse;
+    private final Roots roots;
     private final Map<Long, Candidate> candidates = new ConcurrentHashMap<>();
     private final List<Uncollected> taken = new ArrayList<>();
     private final long dueThrough;
     private final boolean isWhole;
 
-    /** The newest version whose files have been struck out, and its newest snapshot that is not due. */
-    private long version;
+    /** The newest version whose files have all been struck out. */
+    private Head struck = Head.NONE;
 
+    /** The newest retained snapshot whose files have been, so that later ones need not be read whole. */
     private @Nullable Root newest;
 
     private record Candidate(Level level, String file) {}
 
     /**
      * @param dueThrough the version by which the due snapshots had expired
-     * @param maxFiles at about so many candidates it leaves the newer due snapshots to another look
+     * @param maxFiles at about so many candidates it leaves the newer due snapshots to another look. It bounds
+     *     the rows that it holds at once too
      */
     public Look(CollectorRows rows, Warehouse warehouse, long dueThrough, int maxFiles) {
         this.rows = rows;
         this.warehouse = warehouse;
         this.dueThrough = dueThrough;
-        Roots roots = newRoots();
-        isWhole = gather(roots, maxFiles);
-        List<Link> kept = Differences.chain(keptIn(roots));
-        strikeChain(kept);
-        strikeNamedBy(roots);
-        newest = kept.isEmpty() ? null : kept.getLast().snapshot();
+        this.roots = new Roots(rows.ledger(), rows.tableId(), Math.ceilDiv(maxFiles, FILES_PER_SNAPSHOT));
+        this.isWhole = gather(maxFiles);
+        strikeKept();
     }
 
     /**
@@ -84,7 +92,7 @@ public final class Look {
 
     /** The version of the table as of which nothing else reaches its files. */
     public long version() {
-        return version;
+        return struck.version();
     }
 
     /** Whether it has taken every due snapshot. */
@@ -120,24 +128,8 @@ public final class Look {
      * then have landed and expired without leaving one.
      */
     boolean catchUp() {
-        Roots roots = newRoots();
-        if (!rows.has(taken.getFirst())) {
-            return false;
-        }
-        List<Link> links = new ArrayList<>();
-        Root struck = newest;
-        for (Root snapshot : keptIn(roots)) {
-            if (struck == null || snapshot.serial() > struck.serial()) {
-                // The chain runs backwards here, since it is the earlier snapshot whose files are all struck out.
-                links.add(new Link(snapshot, struck));
-                struck = snapshot;
-            }
-        }
-        Differences.batches(links)
-                .forEach(batch -> Differences.exact(warehouse).read(batch, (_, _, file) -> strike(file)));
-        strikeNamedBy(roots);
-        newest = struck;
-        return true;
+        strikeKept();
+        return rows.has(taken.getFirst());
     }
 
     void finish() {
@@ -145,33 +137,79 @@ public final class Look {
     }
 
     /** Takes what is due, oldest first, and makes its files candidates. Returns whether it took all. */
-    private boolean gather(Roots roots, int maxFiles) {
-        Map<Root, Uncollected> due = new HashMap<>();
-        for (Uncollected removed : roots.removed().stream().filter(this::isDue).toList()) {
+    private boolean gather(int maxFiles) {
+        List<Uncollected> oldest =
+                roots.removed(0).limit(2).flatMap(List::stream).toList();
+        List<Uncollected> due =
+                oldest.stream().filter(this::isDue).limit(roots.pageSize()).toList();
+        Map<Root, Uncollected> untaken = new HashMap<>();
+        for (Uncollected removed : due) {
             if (removed.snapshot() == null) {
                 take(removed, Level.CONTENT);
             } else {
-                due.put(removed.snapshot(), removed);
+                untaken.put(removed.snapshot(), removed);
             }
         }
-        List<Root> all =
-                Stream.concat(keptIn(roots).stream(), due.keySet().stream()).toList();
-        List<Link> links = Differences.chain(all).stream()
-                .filter(link -> due.containsKey(link.snapshot()))
-                .toList();
-        for (List<Link> batch : Differences.batches(links)) {
+        List<Root> later = snapshotsIn(oldest.subList(due.size(), oldest.size()));
+        List<Link> chain =
+                Differences.chain(untaken.keySet(), later.isEmpty() ? roots.oldestRetained() : later.getFirst());
+        Differences differences = Differences.ofWhatIsLeft(warehouse);
+        Set<Root> heirsLeft = new LinkedHashSet<>();
+        for (List<Link> batch : Differences.batches(chain)) {
+            differences.read(batch, (_, level, file) -> add(level, file));
+            for (Link link : batch) {
+                take(Objects.requireNonNull(untaken.remove(link.snapshot())), Level.LIST);
+                heirsLeft.remove(link.snapshot());
+                Stream.ofNullable(link.heir()).forEach(heirsLeft::add);
+            }
             if (candidates.size() >= maxFiles) {
-                return false;
+                break;
             }
-            Differences.ofWhatIsLeft(warehouse).read(batch, (_, level, file) -> add(level, file));
-            batch.forEach(link -> take(Objects.requireNonNull(due.get(link.snapshot())), Level.LIST));
         }
-        return true;
+        if (taken.size() == oldest.stream().filter(this::isDue).count()) {
+            return true;
+        }
+        // The next look finds the files that were left to a due heir only through that heir's manifests.
+        heirsLeft.forEach(heir -> differences.listOf(heir).forEach(manifest -> strike(manifest.path())));
+        return false;
     }
 
     private void take(Uncollected due, Level level) {
         taken.add(due);
         add(level, due.file());
+    }
+
+    /** Strikes out the files of all that is not due, as far as it has not done so before. */
+    private void strikeKept() {
+        Roots.Current table = roots.current();
+        table.looseFiles().forEach(this::strike);
+        newest = strikeSnapshots(roots.retained(struck.version(), table.head().version()), newest);
+        Stream<List<Root>> waiting = roots.removed(Math.max(dueThrough, struck.version()))
+                .map(page -> {
+                    page.forEach(removed -> strike(removed.file()));
+                    return snapshotsIn(page).stream()
+                            .filter(it -> it.serial() > struck.snapshotsAdded())
+                            .toList();
+                });
+        // They differ least from the oldest retained snapshot, but that may have landed too late to be struck out.
+        Root oldest = roots.oldestRetained();
+        var _ = strikeSnapshots(
+                waiting, oldest != null && oldest.serial() <= table.head().snapshotsAdded() ? oldest : newest);
+        struck = table.head();
+    }
+
+    /** Chains each page to the next, and the last to an end that is struck out. Returns the last snapshot, or else the end. */
+    private @Nullable Root strikeSnapshots(Stream<List<Root>> pages, @Nullable Root end) {
+        PeekingIterator<List<Root>> rest =
+                Iterators.peekingIterator(pages.filter(page -> !page.isEmpty()).iterator());
+        Root last = end;
+        while (rest.hasNext()) {
+            List<Root> page = rest.next();
+            page.forEach(snapshot -> strike(snapshot.list()));
+            strikeChain(Differences.chain(page, rest.hasNext() ? rest.peek().getFirst() : end));
+            last = page.getLast();
+        }
+        return last;
     }
 
     /** Strikes out what a chain's snapshots reach below their lists, and remembers the differences that it had to read. */
@@ -210,25 +248,8 @@ public final class Look {
         rows.write(edits);
     }
 
-    /** Strikes out the files that the rows themselves name, apart from the rows that are due. */
-    private void strikeNamedBy(Roots roots) {
-        roots.looseFiles().forEach(this::strike);
-        roots.retained().forEach(it -> strike(it.list()));
-        roots.removed().stream().filter(it -> !isDue(it)).forEach(it -> strike(it.file()));
-        version = roots.version();
-    }
-
-    private Roots newRoots() {
-        return rows.ledger().read(all -> Roots.after(version, all, rows.tableId()));
-    }
-
-    /** The snapshots that are not due, in the order of landing. */
-    private List<Root> keptIn(Roots roots) {
-        Stream<Root> waiting =
-                roots.removed().stream().filter(it -> !isDue(it)).flatMap(it -> Stream.ofNullable(it.snapshot()));
-        return Stream.concat(roots.retained().stream(), waiting)
-                .sorted(Comparator.comparingLong(Root::serial))
-                .toList();
+    private static List<Root> snapshotsIn(List<Uncollected> removed) {
+        return removed.stream().flatMap(it -> Stream.ofNullable(it.snapshot())).toList();
     }
 
     private boolean isDue(Uncollected removed) {

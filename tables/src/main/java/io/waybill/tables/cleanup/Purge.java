@@ -2,6 +2,7 @@ package io.waybill.tables.cleanup;
 
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Roots;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.util.ArrayList;
@@ -49,13 +50,16 @@ public final class Purge {
         flush();
         FileWalk walk = new FileWalk(
                 warehouse, ownsData ? file -> queue(file, dataFiles) : _ -> {}, file -> queue(file, metadataFiles));
-        for (Uncollected removed : Uncollected.after(0, locks.ledger().rows(), table.id())) {
-            if (removed.snapshot() == null) {
-                queue(removed.file(), dataFiles);
-            } else {
-                walk.visitList(removed.file());
-            }
-        }
+        new Roots(locks.ledger(), table.id(), FILES_PER_BATCH)
+                .removed(0)
+                .flatMap(List::stream)
+                .forEach(removed -> {
+                    if (removed.snapshot() == null) {
+                        queue(removed.file(), dataFiles);
+                    } else {
+                        walk.visitList(removed.file());
+                    }
+                });
         walk.visit(table);
         flush();
         return ownsData && !walk.metUnreadableFile() && !sparedAny;

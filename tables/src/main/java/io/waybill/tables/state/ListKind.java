@@ -44,7 +44,7 @@ public enum ListKind {
         return page;
     }
 
-    private void scanWhile(Rows ledger, long tableId, long from, long to, Predicate<Entry> visitor) {
+    void scanWhile(Rows ledger, long tableId, long from, long to, Predicate<Entry> visitor) {
         ledger.scan(key(tableId, from), key(tableId, to), (key, row) -> {
             Unpacker ordinal = new Unpacker(ByteBuffer.wrap(key, key.length - Long.BYTES, Long.BYTES));
             return visitor.test(Entry.read(ordinal.fixed(), row));

@@ -55,14 +55,18 @@ public record Uncollected(
         draft.lineage().rows().put(removed.key(draft.tableId()), removed.row());
     }
 
-    /** Those that expired after a version, in the order of their expiry. */
-    public static List<Uncollected> after(long version, Rows rows, long tableId) {
+    /** The first rows from a version and an ordinal on. */
+    static List<Uncollected> page(Rows rows, long tableId, long version, long ordinal, int size) {
         int start = prefix(tableId).pack().length;
         List<Uncollected> found = new ArrayList<>();
-        rows.scan(firstKey(tableId, version + 1), prefix(tableId).packEnd(), (key, row) -> {
-            Unpacker name = new Unpacker(ByteBuffer.wrap(key, start, key.length - start));
-            return found.add(read(name.fixed(), name.fixed(), new Unpacker(row)));
-        });
+        rows.scan(
+                prefix(tableId).fixed(version).fixed(ordinal).pack(),
+                prefix(tableId).packEnd(),
+                (key, row) -> {
+                    Unpacker name = new Unpacker(ByteBuffer.wrap(key, start, key.length - start));
+                    found.add(read(name.fixed(), name.fixed(), new Unpacker(row)));
+                    return found.size() < size;
+                });
         return found;
     }
 
