@@ -264,7 +264,7 @@ class BrokenSnapshotsTest extends OnOneTable {
                 catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false);
 
         HistoryWalk walk = new WorkingMemory(16 << 20)
-                .run(() -> HistoryWalk.readSome(history.stream().map(SnapshotInfo::of), warehouse, _ -> {}));
+                .run(() -> HistoryWalk.readSome(history.stream().map(SnapshotInfo::of), warehouse, (_, _) -> {}));
 
         assertThat(walk.hasSkippedAny()).isFalse();
     }

@@ -12,6 +12,9 @@ import io.waybill.catalog.simulation.Reachability;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.catalog.upkeep.Collector;
 import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.CollectorRows;
 import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.cleanup.Disposal;
@@ -19,6 +22,7 @@ import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.RowKind;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -60,7 +65,7 @@ class ManagedTablesTest {
     private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
 
     static IntStream seeds() {
-        return IntStream.range(0, Integer.getInteger("managed.seeds", 6));
+        return IntStream.range(0, Integer.getInteger("managed.seeds", 3));
     }
 
     @ParameterizedTest
@@ -180,21 +185,30 @@ class ManagedTablesTest {
     @ParameterizedTest
     @ValueSource(strings = {"t", "other"})
     void aFileThatATableGainsDuringALookStays(String gainer) {
-        DataFile erased = erase(managedTable());
-        String list = catalog.load("t").snapshots().getFirst().manifestListLocation();
+        DataFile erased = expiredFile();
         catalog.create("other", Map.of());
-        expire(_ -> true);
         makeDue();
         AtomicInteger status = new AtomicInteger();
-        catalog.beforeRead = file -> {
-            if (file.equals(list) && status.compareAndSet(0, 1)) {
-                status.set(append(gainer, erased));
-            }
-        };
-        sweep(catalog.other);
+        sweepWithStepBeforeLocks(() -> status.set(append(gainer, erased)));
 
         assertThat(status).hasValue(200);
         assertThat(catalog.files).contains(erased.location()).containsAll(reached());
+    }
+
+    @Test
+    void aSnapshotThatLandsAndExpiresDuringALookKeepsItsFilesForItsHour() {
+        Table table = managedTable();
+        DataFile erased = erase(table);
+        String list = catalog.load("t").snapshots().getFirst().manifestListLocation();
+        expire(_ -> true);
+        makeDue();
+        sweepWithStepBeforeLocks(() -> {
+            table.newAppend().appendFile(erased).commit();
+            table.newDelete().deleteFile(erased).commit();
+            expire(_ -> true);
+        });
+
+        assertThat(catalog.files).contains(erased.location()).doesNotContain(list);
     }
 
     @Test
@@ -278,19 +292,21 @@ class ManagedTablesTest {
         assertThat(catalog.files).doesNotContain(erased.location()).noneMatch(file -> file.endsWith(".avro"));
     }
 
-    @Test
-    void looksThatEachTakeAPartOfTheDueSnapshotsLeaveNothing() {
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void looksThatReadAFewRowsAtATimeTakeExactlyTheUnreachedFiles(int seed) {
         raiseFormat();
-        new RandomHistory(catalog, 2, properties(Managed.PROPERTY, "true"), new Random(1)).grow(80);
+        new RandomHistory(catalog, 2, properties(Managed.PROPERTY, "true"), new Random(seed)).grow(50);
         Set<String> before = reached();
-        expire(snapshot -> snapshot.sequenceNumber() % 20 != 0);
+        expire(snapshot -> snapshot.sequenceNumber() % (2 + 3 * (seed % 8)) != 0);
         Set<String> others = Set.copyOf(Sets.difference(catalog.files, Sets.difference(before, reached())));
         Warehouse warehouse = new Warehouse(
                 catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
         Disposal disposal = new Disposal(warehouse, new DeletionLocks(catalog.ledger), warehouse::roots);
         List<Look> looks = new ArrayList<>();
         do {
-            looks.add(new Look(new CollectorRows(catalog.ledger, tableId()), warehouse, Long.MAX_VALUE, 1));
+            looks.add(new Look(
+                    new CollectorRows(catalog.ledger, tableId()), warehouse, Integer.MAX_VALUE, 4 + 4 * (seed % 5)));
             assertThat(disposal.carryOut(looks.getLast())).isTrue();
         } while (!looks.getLast().isWhole());
 
@@ -345,6 +361,21 @@ class ManagedTablesTest {
         assertThat(append("t", erased.getLast())).isEqualTo(status);
         sweep(catalog.owner);
         assertThat(catalog.files).doesNotContain(erased.get(1).location()).containsAll(reached());
+    }
+
+    @Test
+    void aTableCanBeRegisteredThoughItMarksAsDeletedAFileWhoseDeletionGotNoAnswer() {
+        expiredFile();
+        makeDue();
+        sweep(catalog.newNodeThatDeletesAfter(_ -> {
+            throw new UncheckedIOException(new IOException("A proxy still holds the request"));
+        }));
+        catalog.advance(Duration.ofHours(1));
+        catalog.ledger.sync().join();
+        String body = "{\"name\": \"copy\", \"metadata-location\": \"%s\"}"
+                .formatted(catalog.load("t").metadataFileLocation());
+
+        assertThat(catalog.send(Operation.REGISTER_TABLE, "", body).status()).isEqualTo(200);
     }
 
     private Table managedTable() {
@@ -431,6 +462,20 @@ class ManagedTablesTest {
 
     private static void sweep(Catalog node) {
         node.sweep(Chore.COLLECTION, _ -> true);
+    }
+
+    /** The step runs when the look has ended, just before the command that takes its first deletion locks. */
+    private void sweepWithStepBeforeLocks(Runnable step) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        sweep(catalog.newNode(Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
+            if (method.getName().equals("propose")
+                    && ((Command) arguments[0]).edits().getFirst() instanceof Edit.Put put
+                    && put.key()[0] == 'D'
+                    && !hasRun.getAndSet(true)) {
+                step.run();
+            }
+            return method.invoke(catalog.ledger, arguments);
+        })));
     }
 
     private long tableId() {

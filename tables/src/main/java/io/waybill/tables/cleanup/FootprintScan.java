@@ -44,7 +44,7 @@ public final class FootprintScan {
 
     private void read(Stream<SnapshotInfo> snapshots) {
         Stream<SnapshotInfo> adopted = snapshots.peek(it -> Footprint.adopt(rows, table.id(), it.manifestList()));
-        if (HistoryWalk.readAll(adopted, warehouse, this::enter).metUnreadable()) {
+        if (HistoryWalk.readAll(adopted, warehouse, (file, _) -> enter(file)).metUnreadable()) {
             Footprint.addUnreadable(rows, table.id());
         }
     }

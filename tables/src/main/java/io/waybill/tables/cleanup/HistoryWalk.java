@@ -21,7 +21,7 @@ public final class HistoryWalk {
     private static final long BYTES_FOR_A_REQUEST = 256 << 20;
 
     private final Warehouse warehouse;
-    private final Consumer<String> visitor;
+    private final Visitor visitor;
     private final AtomicLong bytesLeft;
 
     /** The manifests of the last few lists, most of which the next lists have too. */
@@ -30,7 +30,12 @@ public final class HistoryWalk {
     private volatile boolean metUnreadable;
     private boolean failed;
 
-    private HistoryWalk(Warehouse warehouse, Consumer<String> visitor, long bytes) {
+    public interface Visitor {
+        /** @param isLive false where a manifest only marks the file as deleted */
+        void visit(String file, boolean isLive);
+    }
+
+    private HistoryWalk(Warehouse warehouse, Visitor visitor, long bytes) {
         this.warehouse = warehouse;
         this.visitor = visitor;
         this.bytesLeft = new AtomicLong(bytes);
@@ -41,7 +46,7 @@ public final class HistoryWalk {
      *
      * @param visitor is run by several threads, and refuses no file
      */
-    public static HistoryWalk readSome(Stream<SnapshotInfo> snapshots, Warehouse warehouse, Consumer<String> visitor) {
+    public static HistoryWalk readSome(Stream<SnapshotInfo> snapshots, Warehouse warehouse, Visitor visitor) {
         HistoryWalk walk = new HistoryWalk(warehouse, visitor, BYTES_FOR_A_REQUEST);
         try {
             walk.run(snapshots);
@@ -52,7 +57,7 @@ public final class HistoryWalk {
     }
 
     /** As {@link #readSome}, but it reads to the end or throws. */
-    static HistoryWalk readAll(Stream<SnapshotInfo> snapshots, Warehouse warehouse, Consumer<String> visitor) {
+    static HistoryWalk readAll(Stream<SnapshotInfo> snapshots, Warehouse warehouse, Visitor visitor) {
         HistoryWalk walk = new HistoryWalk(warehouse, visitor, Long.MAX_VALUE);
         walk.run(snapshots);
         return walk;
@@ -87,9 +92,12 @@ public final class HistoryWalk {
                 .filter(manifest -> paths.add(manifest.path()) && !lately.contains(manifest.path()))
                 .toList();
         warehouse.parallel().forEach(fresh, manifest -> {
-            visitor.accept(manifest.path());
+            visitor.visit(manifest.path(), true);
             if (bytesLeft.addAndGet(-Math.clamp(manifest.length(), 0, Warehouse.MAX_FILE_BYTES)) >= 0) {
-                read(manifest.path(), file -> FileEntry.forEachPath(manifest, file, visitor));
+                read(
+                        manifest.path(),
+                        file -> FileEntry.forEachWithClearPath(
+                                manifest, file, entry -> visitor.visit(entry.path(), entry.isLive())));
             }
         });
         lately = paths;

@@ -161,7 +161,8 @@ public final class FileEntry {
         Manifests.requireWhole(manifest, file);
     }
 
-    private static void forEachWithClearPath(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
+    /** The same with each entry, of which only the path and the status are sure. */
+    public static void forEachWithClearPath(Manifest manifest, AvroFile file, Consumer<FileEntry> visitor) {
         Map<HashCode, Boolean> readings = new HashMap<>();
         AtomicBoolean hasFixedValue = new AtomicBoolean();
         for (boolean fixedHasLength : List.of(true, false)) {

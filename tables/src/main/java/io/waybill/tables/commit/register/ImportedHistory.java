@@ -57,8 +57,8 @@ final class ImportedHistory {
         }
     }
 
-    private void note(String file) {
-        if (doomed.contains(file)) {
+    private void note(String file, boolean isLive) {
+        if (isLive && doomed.contains(file)) {
             doomedFile = file;
         }
         boolean isCatalogs = Manifests.isCatalogs(file);
