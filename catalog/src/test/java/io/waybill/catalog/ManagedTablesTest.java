@@ -212,6 +212,23 @@ class ManagedTablesTest {
     }
 
     @Test
+    void aDryRunListsNothingIfTheCollectorsRowsAreAbandonedMeanwhile() {
+        expiredFile();
+        makeDue();
+        Table table = catalog.table("t", "owner");
+        AtomicBoolean raced = new AtomicBoolean();
+        catalog.beforeRead = _ -> {
+            if (!raced.getAndSet(true)) {
+                table.updateProperties().remove(Managed.PROPERTY).commit();
+                sweep(catalog.owner);
+            }
+        };
+
+        assertThat(catalog.other.dryRunOfCollector(NAME)).isNull();
+        assertThat(raced).isTrue();
+    }
+
+    @Test
     void aCommitCannotNameAFileThatTheCollectorIsDeleting() {
         DataFile erased = expiredFile();
         makeDue();

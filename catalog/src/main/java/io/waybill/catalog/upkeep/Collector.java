@@ -151,6 +151,9 @@ public final class Collector {
         }
         long through = due.getLast().version();
         Look look = new Look(rows, warehouse, through, FILES_PER_LOOK);
+        if (!look.catchUp()) {
+            return null;
+        }
         return new DryRun(tableId, through, look.version(), directories, look.filesIn(directories), look.isWhole());
     }
 

@@ -127,9 +127,9 @@ public final class Look {
      * Strikes out what has landed since it last read the rows. Returns false if its snapshots' rows have gone, since others may
      * then have landed and expired without leaving one.
      */
-    boolean catchUp() {
+    public boolean catchUp() {
         strikeKept();
-        return rows.has(taken.getFirst());
+        return taken.isEmpty() || rows.has(taken.getFirst());
     }
 
     void finish() {
