@@ -204,9 +204,10 @@ public final class Look {
                 Iterators.peekingIterator(pages.filter(page -> !page.isEmpty()).iterator());
         Root last = end;
         while (rest.hasNext()) {
-            List<Root> page = rest.next();
+            List<Root> page = Objects.requireNonNull(rest.next());
             page.forEach(snapshot -> strike(snapshot.list()));
-            strikeChain(Differences.chain(page, rest.hasNext() ? rest.peek().getFirst() : end));
+            strikeChain(Differences.chain(
+                    page, rest.hasNext() ? Objects.requireNonNull(rest.peek()).getFirst() : end));
             last = page.getLast();
         }
         return last;
