@@ -1,6 +1,7 @@
 # One collector: a chain of differences, and no index of files
 
-**Nothing on this page is built.** It is a decision, and an order of work.
+**The collector is built and deletes in managed tables, but it is not ready for the peak.** Up to "Steps" this page is the design as it
+was chosen. [What is built](#what-is-built) says where the code departs from it, and [What is left](#what-is-left) is the order of work.
 
 ## The problem
 
@@ -163,3 +164,101 @@ Each can land by itself, and the first five delete nothing new.
 7. Move purges and the catalog's own files to it, and remove the old code.
 
 Files that no commit ever named need a listing of storage, and are a separate piece of work.
+
+## What is built
+
+| Step | State | Where |
+| --- | --- | --- |
+| 1. Differences | Built | `Differences`, `Root`; `DifferencesTest`, `RandomHistory` |
+| 2. The property and the rows | Built. A managed table also keeps a retention | `Managed`, `Uncollected`, `Draft.isCollected` |
+| 3. The dry run | Built, but only as `Catalog.dryRunOfCollector` | `Look`, `Roots`, `Collector`; the simulation's `CollectionChecker` |
+| 4. Remembered differences | Built, without the two flags | `CollectorRows` |
+| 5. Batches and locks | `DeleteObjects` is built. **The locks are not mended** | `LeanS3FileIO.deleteFiles`, `DeletionLocks.Deletions` |
+| 6. Deleting | Built, through `DeletionLocks.during` and `BackupHolds.horizon` | `Disposal`; `ManagedTablesTest` |
+| 7. Replacing the old code | Not begun. A purge does take the files that were waiting for a look | `Purge` |
+
+It adds about 1,400 lines to the product and removes 60. The guess was 500 and 550.
+
+A commit asks whether its table is managed only if it removes snapshots or statistics. Any other commit gains one small object, and no
+read, row or condition. An expiry in a table that is not managed reads a few rows more, and writes none more.
+
+### Where it departs from the design
+
+- **The collector dates expiries, not the commit.** A command can land hours after its node read the clock, and a backup from that
+  stretch has the snapshot. So rows are keyed by version, and every five minutes the collector writes a *sighting*: this version had
+  landed by this time. The hour counts from there.
+- **While a table has any row, every expiry writes one,** managed or not. Otherwise switching the property off and on would leave a
+  snapshot without its hour, as an old node would. The commit therefore needs no condition on its namespace. The collector abandons
+  the rows of a table that is no longer managed, in one command, and a look whose own rows have gone stops.
+- **Due snapshots past the bound do not count as kept.** A killed look leaves them half deleted, and a later look with a smaller bound
+  would end at them for ever. A look spares only the manifests of the heirs to which it has left files.
+- **Rows are read in pages,** retained ones first, and not at one position: 5 million snapshots do not fit in a heap. A chain needs
+  only to end, without a circle, at a snapshot that is wholly struck out. So pages, and what lands during a look, are chained on.
+- **No flags in `Lineage`.** They would add to every commit, and make the commit path's bookkeeping able to delete a file. Without them
+  a snapshot's list is read once more. In a test of 80 appends, the first look read every list, and the second 7 for 5 due snapshots.
+- **A look is worthwhile** when the due snapshots are also a quarter as many as the retained ones, since it reads rows for each of those.
+- **The first file of a batch goes alone.** Iceberg's bulk interface does not say why it failed, so a plain denial would otherwise bar a
+  thousand names for good. A batch that gets no answer is never sent again.
+
+An `OrphanedSnapshot` needs its base to be in the table, so what it carries over is retained, and needs no lock. That is from reading
+the code. Where the base's list is gone, the manifests that are *presumed* to be the base's are taken on the writer's word.
+
+## What the simulation showed
+
+These are **counted**. "Focused" is `-Dsimulation.focus=MANAGED,REFS,BACKUPS,DELETES`. A seed replays only on its own commit.
+
+| Code | Seeds | Exact dry runs (after a restore) | Files collected (under faults) | Tables with nothing left | Failed seeds |
+| --- | --- | --- | --- | --- | --- |
+| Dry run only | 60, focused | 73 (36) | | | 1, see 5 |
+| Dry run only | 300, also `RUNS` and `NAMES` | 60 (12) | | | 0 |
+| Dry run only | 500, focused | 513 (204) | | | 1: the set-up did not repeat a proposal |
+| Deleting | 250, focused | 84 (27) | 4,052 (139) | 111 | 0 |
+| Deleting | 700 | 269 (2) | 2,149 (386) | 72 | 1, see 3 |
+| In pages | 600, focused | 197 (52) | 8,928 (615) | 246 | 1, see 4 |
+| Final | 500, focused | 176 (46) | 8,350 (454) | 224 | 0 |
+| Final | 500 | 162 (8) | 2,229 (396) | 68 | 0 |
+
+No run deleted a needed file. Exactness is required only of tables that were always managed, share nothing and lost no file. Of the others
+it requires that nothing needed is listed. Its histories fit in one page and are all of format 2, so pages, formats 1 and 3 and shared Puffin
+files rest on `ManagedTablesTest` (30 seeds run once) and `DifferencesTest` (60). Four planted faults each failed the former: no second reading
+under the locks, no rows while unmanaged, passing over an unreadable kept snapshot, and recalling a difference for another heir.
+
+What it and the tests found:
+
+1. A draft read a snapshot that another node had just expired, and threw. Such a draft cannot land, so it now writes no row.
+2. Iceberg's library removes a snapshot's statistics by an update of their own, before the snapshot. So the snapshot's row never had them.
+   Statistics now get their own rows, which also collects those that are replaced.
+3. A register got a 422 because a manifest *marked as deleted* a file whose deletion was unfinished. Collection makes such entries
+   common. Only live entries count now.
+4. A dry run listed files that were not yet due, because the table's rows were abandoned while it read them. Deletion already checked for that.
+5. **Open:** after an engine deleted a random twentieth of the unused files and the cluster was restored, a load named a missing manifest.
+   The collector could not yet delete. It looks like the search's limit in docs/limits.md, a manifest lost between two whole snapshots, which the
+   simulation's engine can cause. That was not confirmed, and neither the search nor the check was changed.
+
+## What is left
+
+Before it can be released:
+
+1. **Mend the locks.** Each collected file still leaves a lock row for 25 hours, so some 200,000 files a day slow every table's commits. Short-lived
+   locks do not help: a delayed command that found no lock would land after the lock had come and gone, and ten minutes of the peak are 8 million
+   rows anyway. The candidate above stands. A batch that gets no answer also leaves two rows for each file for good.
+2. **Engines must stop deleting in a managed table.** An expired snapshot whose list an engine has deleted ends every look until it is due.
+   An engine that expires hourly, or daily under nightly backups, can stop collection for good, and the rows then grow. Loads and
+   credentials do not yet forbid deletion.
+3. **The retention must wait where it would stop a sink,** as with stock Flink's upserts on format 3, and old metadata files must go without
+   `write.metadata.delete-after-commit.enabled`.
+4. **Measure it on a real cluster, and give it a budget of requests.** It has never run in a node, and `DeleteObjects` only against the local blob service.
+   A node takes four tables at a time and waits for the slowest. Each table's sighting is a command of its own, and differences are
+   remembered 32 to a command. A look takes 200,000 files at most and reads all kept rows again, which is some 25 times for a day of a hot table.
+   Its memory is not reserved, and one snapshot's difference is held whole.
+5. **A route and a command for the dry run, and metrics:** files deleted, rows waiting, the oldest sighting, looks that ended early, and tables spared.
+6. **Step 7.**
+
+Files that it leaves, all safely:
+
+- All of a table's, while any table in the catalog is unreadable, as for a purge. They are given up and not put off, which is harsh for one encrypted table.
+- All of a table that was unregistered and registered again, since its directory then counts as shared for good.
+- Those of snapshots that a search expired as broken, if the table had no row yet. If it had one they are collected, and "Tables that come back" in
+  docs/history.md does not say so.
+
+A slow look can also remember a difference for a snapshot that another has just collected. That row stays until the table goes.
