@@ -189,7 +189,7 @@ public final class Catalog {
         Stream.of(Chore.values()).forEach(chore -> sweep(chore, owns));
     }
 
-    /** Does this node's share of a chore. Call it again after the chore's pause. */
+    /** Does this node's share of a chore. Call it about every half minute. */
     public void sweep(Chore chore, Predicate<TableIdentifier> owns) {
         inBackground(() ->
                 janitor.sweep(chore, table -> borrower.holds(table) || (owns.test(table) && !lender.hasLent(table))));

@@ -15,6 +15,7 @@ import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Turns decisions into replies. A replay takes the same way as the first answer, which is why they agree. */
@@ -30,17 +31,18 @@ final class Replies {
                 json.length == 0 ? Reply.noContent() : new Reply(200, Map.of(), json, false);
             case Outcome.Committed committed -> {
                 Receipt receipt = committed.receipt();
+                Supplier<Reply> table = () -> afterCommit(
+                        reads,
+                        receipt,
+                        registeredFile(request, sent),
+                        Iterables.getFirst(decision.tables(), null),
+                        mayRead);
                 Reply body = switch (request.operation()) {
                     case APPEND, APPEND_TRANSACTION ->
                         reads.afterAppend(request, committed.describe(), decision.tables());
                     case COMMIT_TRANSACTION -> Reply.noContent();
-                    default ->
-                        afterCommit(
-                                reads,
-                                receipt,
-                                registeredFile(request, sent),
-                                Iterables.getFirst(decision.tables(), null),
-                                mayRead);
+                    case CREATE_TABLE, REGISTER_TABLE -> reads.configure(table.get(), request, receipt);
+                    default -> table.get();
                 };
                 yield receipt.hasSnapshot() ? body.with(Headers.SNAPSHOT_ID, receipt.snapshotId()) : body;
             }

@@ -15,12 +15,15 @@ import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.CollectorRows;
 import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.cleanup.Disposal;
 import io.waybill.tables.cleanup.Look;
+import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.RowKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -40,6 +44,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
@@ -104,6 +109,118 @@ class ManagedTablesTest {
         collect();
 
         assertThat(catalog.files).doesNotContain(erased.location()).containsAll(reached());
+    }
+
+    @Test
+    void loadsForbidDeletionExactlyWhileTheCollectorIsOn() {
+        Table table = catalog.create("t", properties());
+        manage(TestCatalog.NAMESPACE, "true");
+        Reply early = load("");
+        assertThat(forbidsDeletion(early)).as("before the cluster's format").isFalse();
+
+        raiseFormat();
+        Reply managed = load(early.headers().get("ETag"));
+        assertThat(forbidsDeletion(managed)).isTrue();
+        assertThat(load(managed.headers().get("ETag")).status()).isEqualTo(304);
+
+        manage(TestCatalog.NAMESPACE, "false");
+        assertThat(forbidsDeletion(load(managed.headers().get("ETag")))).isFalse();
+        table.updateProperties()
+                .set(Managed.PROPERTY, "true")
+                .set(TableProperties.GC_ENABLED, "false")
+                .commit();
+        assertThat(forbidsDeletion(load(""))).isFalse();
+    }
+
+    @Test
+    void theReplyToARegisterAndItsReplayForbidDeletion() {
+        managedTable();
+        String body = "{\"name\": \"copy\", \"metadata-location\": \"%s\"}"
+                .formatted(catalog.load("t").metadataFileLocation());
+        Request register = catalog.request(Operation.REGISTER_TABLE, "", body);
+        assertThat(forbidsDeletion(catalog.owner.handle(register))).isTrue();
+
+        catalog.append("copy");
+        assertThat(forbidsDeletion(catalog.other.handle(register))).isTrue();
+    }
+
+    @Test
+    void metadataFilesGoSixHoursAfterTheyLeaveTheLog() {
+        Table table = managedTable();
+        table.updateProperties()
+                .set(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, "1")
+                .commit();
+        erase(table);
+        catalog.advance(Duration.ofHours(5));
+        catalog.owner.sweep(Chore.GARBAGE, _ -> true);
+        assertThat(catalog.metadataFiles()).isEqualTo(4);
+
+        catalog.advance(Duration.ofHours(2));
+        catalog.owner.sweep(Chore.GARBAGE, _ -> true);
+        assertThat(catalog.metadataFiles()).isEqualTo(2);
+        assertThat(catalog.files).containsAll(new Reachability(catalog.io).of(catalog.load("t")));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true, true", "3, false, false", "2, true, false"})
+    void theRetentionWaitsOnlyForAFlinkSinkThatHasUpsertedOnFormatThree(int format, boolean upserts, boolean waits) {
+        raiseFormat();
+        Table table = catalog.create(
+                "t",
+                properties(
+                        Managed.PROPERTY,
+                        "true",
+                        "format-version",
+                        "" + format,
+                        TableProperties.MAX_SNAPSHOT_AGE_MS,
+                        "1"));
+        for (int checkpoint = 1; checkpoint <= 2; checkpoint++) {
+            DataFile rows = catalog.newFile(0);
+            RowDelta commit = table.newRowDelta().addRows(rows);
+            if (upserts && checkpoint == 1) {
+                commit.addDeletes(catalog.newDeletes(rows, true, format));
+            }
+            commit.set("flink.job-id", "job")
+                    .set("flink.max-committed-checkpoint-id", "" + checkpoint)
+                    .commit();
+        }
+        catalog.advance(Duration.ofDays(2));
+        catalog.owner.sweep(Chore.UPKEEP, _ -> true);
+        assertThat(catalog.load("t").snapshots()).hasSize(waits ? 2 : 1);
+
+        table.updateProperties().set(Retention.ENABLED, "true").commit();
+        catalog.owner.sweep(Chore.UPKEEP, _ -> true);
+        assertThat(catalog.load("t").snapshots())
+                .as("once it is asked for by name")
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 3000})
+    void filesStayForEveryRestorePointWhateverTheGrace(int minutes) {
+        DataFile erased = expiredFile();
+        catalog.table("t", "owner").updateProperties().set(Grace.PROPERTY, "0").commit();
+        Catalog node = nodeWhoseLedgerGives(
+                "restorableMillis", Duration.ofMinutes(minutes).toMillis());
+        sweep(node);
+        catalog.advance(Duration.ofMinutes(minutes - 5));
+        sweep(node);
+        assertThat(catalog.files).contains(erased.location());
+
+        catalog.advance(Duration.ofMinutes(6));
+        sweep(node);
+        assertThat(catalog.files).doesNotContain(erased.location());
+    }
+
+    @Test
+    void nothingIsCollectedWhileTheArchiveIsBehind() {
+        DataFile erased = expiredFile();
+        makeDue();
+        sweep(nodeWhoseLedgerGives("archived", CompletableFuture.failedFuture(new UnavailableException("Behind"))));
+        assertThat(catalog.files).contains(erased.location());
+
+        sweep(catalog.owner);
+        assertThat(catalog.files).doesNotContain(erased.location());
     }
 
     @Test
@@ -393,6 +510,26 @@ class ManagedTablesTest {
                 .formatted(catalog.load("t").metadataFileLocation());
 
         assertThat(catalog.send(Operation.REGISTER_TABLE, "", body).status()).isEqualTo(200);
+    }
+
+    private Reply load(String tag) {
+        return catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of("if-none-match", tag));
+    }
+
+    private static boolean forbidsDeletion(Reply reply) {
+        assertThat(reply.status()).isEqualTo(200);
+        return TestCatalog.json(reply)
+                .path("config")
+                .path("s3.delete-enabled")
+                .asText()
+                .equals("false");
+    }
+
+    private Catalog nodeWhoseLedgerGives(String name, Object result) {
+        return catalog.newNode(Reflection.newProxy(
+                Ledger.class,
+                (_, method, arguments) ->
+                        method.getName().equals(name) ? result : method.invoke(catalog.ledger, arguments)));
     }
 
     private Table managedTable() {

@@ -53,6 +53,6 @@ class TableDirectoriesTest {
         long id = Names.tableId(rows.get(Names.key(TableIdentifier.of(TestCatalog.NAMESPACE, "outer"))));
         TableDirectories.Bounds bounds = new TableDirectories.Bounds(List.of(catalog.warehouse), List.of());
 
-        return TableDirectories.of(rows, id, bounds);
+        return TableDirectories.of(rows, id, false, bounds);
     }
 }

@@ -1,5 +1,8 @@
 package io.waybill.catalog.names;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -59,8 +62,12 @@ public final class Inherited {
 
     public @Nullable String get(String property) {
         Parallel.await(current);
+        byte[] name = property.getBytes(UTF_8);
         for (byte[] key : keys(namespace)) {
-            Map<String, String> properties = Namespaces.properties(rows.apply(key));
+            byte[] row = rows.apply(key);
+            // Every load asks, so a row that cannot hold the property is not parsed.
+            Map<String, String> properties =
+                    row == null || Bytes.indexOf(row, name) < 0 ? Map.of() : Namespaces.properties(row);
             if (properties.containsKey(property)) {
                 return properties.get(property);
             }

@@ -3,10 +3,15 @@ package io.waybill.catalog.names;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.cleanup.UpsertingSinks;
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Grace;
+import java.util.Map;
 import java.util.function.Function;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,16 +20,45 @@ import org.jspecify.annotations.Nullable;
  */
 public record Managed(Rows rows, Inherited inherited) {
     public static final String PROPERTY = "waybill.managed";
+    /** What clients are told of a table whose files only the catalog deletes. */
+    public static final Map<String, String> CLIENT_CONFIG = Map.of("s3.delete-enabled", "false");
 
     /** For the tables of a namespace, by rows that the caller knows to be recent enough. */
     public static Managed in(Namespace namespace, Rows rows) {
         return new Managed(rows, Inherited.from(rows, namespace));
     }
 
-    /** Whether the collector deletes the files of a table's expired snapshots. */
+    /** Whether the collector deletes a table's files. This alone also decides that clients must not. */
     public boolean collects(Definition table) {
-        return isOn(inherited.get(table, PROPERTY))
-                && table.metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true);
+        return collects(table.metadata().properties());
+    }
+
+    /** The same for a table that is not at hand. It reads no schema. */
+    public boolean collects(long tableId) {
+        Definition.Placement table = Definition.placement(rows, tableId);
+        return table != null && collects(table.properties());
+    }
+
+    private boolean collects(Map<String, String> own) {
+        return isOn(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
+                && PropertyUtil.propertyAsBoolean(own, TableProperties.GC_ENABLED, true);
+    }
+
+    /** Null unless the collector deletes the table's files. */
+    public @Nullable Grace grace(Definition table) {
+        return collects(table) ? Grace.of(inherited.get(table, Grace.PROPERTY)) : null;
+    }
+
+    /**
+     * Whether the retention that comes with being managed waits, since any expiry would stop a stock Flink sink that upserts
+     * on format 3. One that was asked for by name never waits, nor does that of a history too long for such a sink to load.
+     */
+    public boolean retentionWaits(Draft table) {
+        return table.definition().formatVersion() >= 3
+                && retention(table.definition()) != null
+                && inherited.get(table.definition(), Retention.ENABLED) == null
+                && UpsertingSinks.mayWrite(table, rows)
+                && table.fitsInFile();
     }
 
     /** A managed table keeps a retention unless that is switched off by name. Null if nothing is to expire. */

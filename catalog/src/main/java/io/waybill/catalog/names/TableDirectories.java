@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param own where the table's definition sends new files
  * @param former where else it has had files, which may only be read
+ * @param managed whether only the catalog may delete there
  */
-public record TableDirectories(List<String> own, List<String> former) {
+public record TableDirectories(List<String> own, List<String> former, boolean managed) {
     private static final int MAX_NEIGHBOURS = 100;
     private static final int MAX_FORMER = 1000;
 
@@ -47,7 +48,7 @@ public record TableDirectories(List<String> own, List<String> former) {
     }
 
     /** @throws Refusal if the table's directories cannot be opened without opening more */
-    public static TableDirectories of(Rows rows, long tableId, Bounds bounds) {
+    public static TableDirectories of(Rows rows, long tableId, boolean managed, Bounds bounds) {
         Definition.Placement table = Definition.placement(rows, tableId);
         if (table == null) {
             throw new Refusal(Problem.NO_SUCH_TABLE, "The table no longer exists");
@@ -64,7 +65,8 @@ public record TableDirectories(List<String> own, List<String> former) {
                 own,
                 former.stream()
                         .filter(directory -> bounds.allow(directory) && !Footprint.isShared(rows, directory, tableId))
-                        .toList());
+                        .toList(),
+                managed);
     }
 
     /** The directory that is kept for a staged table of this name, or null if that location is not. */
@@ -74,7 +76,8 @@ public record TableDirectories(List<String> own, List<String> former) {
         }
         String directory = Homes.canonical(location);
         requireOwn(rows, -1, "", directory, bounds);
-        return new TableDirectories(List.of(directory), List.of());
+        // No collector comes for the files of a table that is never created.
+        return new TableDirectories(List.of(directory), List.of(), false);
     }
 
     public List<String> readable() {

@@ -254,8 +254,8 @@ final class Target {
             draft.findOriginalsBy(uuid -> originals(uuid, transaction.uncheckedRows()));
         } else {
             // No condition covers these rows. If they are old, files stay or the collector abandons its rows.
-            draft.collectIf(table ->
-                    Managed.in(name.namespace(), transaction.uncheckedRows()).collects(table));
+            draft.collectAfter(table ->
+                    Managed.in(name.namespace(), transaction.uncheckedRows()).grace(table));
         }
         change().applyTo(draft, uploads);
         if (caller.key() == null) {

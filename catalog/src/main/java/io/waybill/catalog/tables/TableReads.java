@@ -16,6 +16,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
@@ -29,6 +30,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.gzip.ExtendedObject;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.NoRoom;
@@ -50,12 +52,19 @@ import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Shows tables: as they are now, as a commit left them, or as what has changed. */
 public final class TableReads {
-    /** A load's parameter, which asks for a header of the same name with {@link #definitionOf} its table. */
+    /**
+     * The parameter of a sender that adds the reply's {@code config} itself. A load then has a header of the same name, with
+     * {@link #definitionOf} its table.
+     */
     public static final String DEFINITION = "Waybill-Definition";
+
+    private static final String MANAGED_FIELD =
+            "\"config\":" + JsonUtil.mapper().valueToTree(Managed.CLIENT_CONFIG);
 
     /** A receipt stays small, so it describes no version that has more refs than this. */
     private static final int MOST_REFS_IN_RECEIPT = 16;
@@ -87,18 +96,44 @@ public final class TableReads {
         }
         boolean refsOnly = mode.equals("refs");
         return fromNewest(request, true, table -> {
-            String tag = tagOf(table, refsOnly);
+            boolean managed = isManaged(request, table);
+            String tag = tagOf(table, refsOnly, managed);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
             }
-            Reply reply = show(table, refsOnly);
-            return request.flag(DEFINITION) ? reply.with(DEFINITION, definitionOf(table.id(), table.head())) : reply;
+            Reply reply = show(table, refsOnly, configField(managed && !request.flag(DEFINITION)), tag);
+            return request.flag(DEFINITION)
+                    ? reply.with(DEFINITION, definitionOf(table.id(), table.head(), managed))
+                    : reply;
         });
     }
 
     /** Tells one definition of one table from all others. Appends leave it as it is. */
-    public static String definitionOf(long tableId, Head head) {
-        return tableId + "-" + head.definedAt();
+    public static String definitionOf(long tableId, Head head, boolean managed) {
+        return tableId + "-" + head.definedAt() + (managed ? "-managed" : "");
+    }
+
+    /** Gives the reply to a create or a register the {@code config} that a load would have, since its client keeps that. */
+    public Reply configure(Reply created, Request request, Receipt receipt) {
+        if (created.status() != 200
+                || request.flag(DEFINITION)
+                || !Managed.in(request.namespace(), ledger.rows()).collects(receipt.tableId())) {
+            return created;
+        }
+        Segment rest = Segment.plain(MANAGED_FIELD + "}");
+        return new Reply(
+                200,
+                created.headers(),
+                new ExtendedObject(created.content(), created.gzipped(), rest),
+                created.gzipped());
+    }
+
+    private boolean isManaged(Request request, TableState table) {
+        return Managed.in(request.namespace(), ledger.rows()).collects(table.definition());
+    }
+
+    private static String configField(boolean managed) {
+        return managed ? MANAGED_FIELD + "," : "";
     }
 
     /** What a client that holds an earlier version needs in order to have this one. */
@@ -211,7 +246,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
         }
         if (table.head().version() == receipt.version() && table.head().file() != null) {
-            return show(table, false);
+            return show(table);
         }
         for (String location : Sets.newLinkedHashSet(
                 Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
@@ -226,7 +261,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted(
                     "Its own version has no file, and the caller may not read a later one", receipt);
         }
-        return show(later, false);
+        return show(later);
     }
 
     private boolean namesMissingLists(byte[] file, TableState now) {
@@ -278,13 +313,14 @@ public final class TableReads {
         return tableId;
     }
 
-    private static Reply show(TableState table, boolean refsOnly) {
+    private static Reply show(TableState table) {
+        return show(table, false, "", tagOf(table, false, false));
+    }
+
+    private static Reply show(TableState table, boolean refsOnly, String fields, String tag) {
         List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.whole(table);
         return new Reply(
-                200,
-                Map.of("ETag", tagOf(table, refsOnly)),
-                MetadataJson.gzipInside(locationField(table), metadata),
-                true);
+                200, Map.of("ETag", tag), MetadataJson.gzipInside(fields + locationField(table), metadata), true);
     }
 
     private static Reply reply(String fields, List<Segment> metadata) {
@@ -322,9 +358,10 @@ public final class TableReads {
         return file == null ? "" : "\"metadata-location\":" + MetadataJson.quote(file) + ",";
     }
 
-    private static String tagOf(TableState table, boolean refsOnly) {
+    /** A namespace can make a table managed without a new version, and a 304 would keep the client's old settings. */
+    private static String tagOf(TableState table, boolean refsOnly, boolean managed) {
         return "\"" + table.id() + "-" + table.head().version() + "-"
-                + table.head().stamp() + (refsOnly ? "-refs\"" : "\"");
+                + table.head().stamp() + (managed ? "-managed" : "") + (refsOnly ? "-refs\"" : "\"");
     }
 
     private String tokenOf(TableState table) {

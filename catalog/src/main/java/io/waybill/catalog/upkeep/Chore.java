@@ -1,7 +1,5 @@
 package io.waybill.catalog.upkeep;
 
-import java.time.Duration;
-
 /** The kinds of background work. A node repeats each by itself, so that a slow one holds up no other. */
 public enum Chore {
     /** Expires snapshots, and writes recent metadata files. */
@@ -13,10 +11,5 @@ public enum Chore {
     /** Searches the files of tables that have come back, and that no request has asked for. */
     CHECKS,
     /** Deletes the files that only the expired snapshots of managed tables reach. */
-    COLLECTION;
-
-    /** How long a node waits between two rounds. The collector's writes a row for each table that has expired anything. */
-    public Duration pause() {
-        return this == COLLECTION ? Duration.ofMinutes(5) : Duration.ofSeconds(30);
-    }
+    COLLECTION
 }

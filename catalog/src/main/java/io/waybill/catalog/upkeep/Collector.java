@@ -17,13 +17,16 @@ import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +35,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides when a managed table gets a {@link Look}, which of its expired snapshots are due, and in which directories their
- * files may go. The {@link Janitor} runs it. A snapshot is due an hour after its expiry was sighted, unless a backup or a
+ * files may go. The {@link Janitor} runs it. A snapshot is due once the table's {@link Grace} has passed since its expiry was sighted, unless a backup or a
  * restore point has it.
  */
 public final class Collector {
-    /** In which a reader can finish with a snapshot that has expired. */
-    private static final Duration GRACE = Duration.ofHours(1);
+    /** A table is visited so many times in its grace. Each visit that finds a new expiry writes a row. */
+    private static final int VISITS_PER_GRACE = 12;
 
+    private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
+    /** A short grace shortens the longest wait to so many times itself. */
+    private static final int GRACES_PER_WAIT = 24;
     /** How long a due snapshot may wait for others, with which to share the cost of a look. */
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
 
@@ -53,6 +59,8 @@ public final class Collector {
     private final Pipeline pipeline;
     private final Warehouse warehouse;
     private final Deleter deleter;
+    /** By table, the ledger's time before which it needs no visit. */
+    private final Map<Long, Long> resting = new ConcurrentHashMap<>();
 
     /**
      * What the collector would delete.
@@ -84,8 +92,10 @@ public final class Collector {
                 ledger.rows(),
                 namespace ->
                         Names.forEachTable(ledger.rows(), namespace, (name, id) -> tables.add(new Changed(id, name))));
-        tables.removeIf(
-                table -> !owns.test(table.name()) || ledger.rows().get(Uncollected.flagKey(table.tableId())) == null);
+        resting.values().removeIf(until -> until <= ledger.now());
+        tables.removeIf(table -> !owns.test(table.name())
+                || resting.containsKey(table.tableId())
+                || ledger.rows().get(Uncollected.flagKey(table.tableId())) == null);
         return tables;
     }
 
@@ -96,7 +106,8 @@ public final class Collector {
         if (table == null) {
             return;
         }
-        if (!isCollected(table, named, basis)) {
+        Grace grace = graceOf(table, named, basis);
+        if (grace == null) {
             basis.require(table.head().isCurrent(table.id()));
             basis.edit(List.of(Uncollected.abandon(table.id())));
             Parallel.await(ledger.propose(basis.command(null)));
@@ -104,15 +115,18 @@ public final class Collector {
         }
         CollectorRows rows = new CollectorRows(ledger, table.id());
         rows.sightExpiries();
-        List<Sighting> due = due(rows);
-        if (!due.isEmpty() && wantsLook(table, due) && deleter.prepare()) {
+        List<Sighting> due = due(rows, grace);
+        if (due.isEmpty() || !wantsLook(table, due, grace)) {
+            resting.put(
+                    table.id(), ledger.now() + Math.min(grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis()));
+        } else if (deleter.prepare()) {
             collect(named, rows, due.getLast().version());
         }
     }
 
-    private boolean wantsLook(TableState table, List<Sighting> due) {
-        return due.getFirst().atMillis()
-                        < ledger.now() - GRACE.plus(LONGEST_WAIT).toMillis()
+    private boolean wantsLook(TableState table, List<Sighting> due, Grace grace) {
+        long longestWait = Math.min(GRACES_PER_WAIT * grace.millis(), LONGEST_WAIT.toMillis());
+        return due.getFirst().atMillis() < ledger.now() - grace.millis() - longestWait
                 || Look.isWorthwhile(table, due.getLast().version(), ledger.rows(), warehouse);
     }
 
@@ -139,12 +153,15 @@ public final class Collector {
     /** Lists what a look would delete now, worthwhile or not. Returns null if the table would get none. */
     public @Nullable DryRun dryRun(TableIdentifier name) {
         Parallel.await(ledger.sync());
-        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
-        if (tableId == null) {
+        Transaction reads = new Transaction(ledger.rows());
+        Long tableId = Names.tableId(reads.get(Names.key(name)));
+        TableState table = tableId == null ? null : pipeline.committed(tableId);
+        Grace grace = table == null ? null : graceOf(table, new Changed(table.id(), name), reads);
+        if (tableId == null || grace == null) {
             return null;
         }
         CollectorRows rows = new CollectorRows(ledger, tableId);
-        List<Sighting> due = due(rows);
+        List<Sighting> due = due(rows, grace);
         List<String> directories = due.isEmpty() || !deleter.prepare() ? null : directories(new Changed(tableId, name));
         if (directories == null) {
             return null;
@@ -157,8 +174,9 @@ public final class Collector {
         return new DryRun(tableId, through, look.version(), directories, look.filesIn(directories), look.isWhole());
     }
 
-    private List<Sighting> due(CollectorRows rows) {
-        long before = BackupHolds.horizon(ledger) - GRACE.toMillis();
+    private List<Sighting> due(CollectorRows rows, Grace grace) {
+        // The horizon leaves an archive with a short retention to the usual grace, which a table may have shortened.
+        long before = Math.min(BackupHolds.horizon(ledger) - grace.millis(), ledger.now() - ledger.restorableMillis());
         return rows.sightings().stream().filter(it -> it.atMillis() < before).toList();
     }
 
@@ -167,7 +185,7 @@ public final class Collector {
         Parallel.await(ledger.sync());
         Transaction reads = new Transaction(ledger.rows());
         TableState table = tableOf(named, reads);
-        return table != null && isCollected(table, named, reads) && CheckRow.isChecked(ledger, table.id())
+        return table != null && graceOf(table, named, reads) != null && CheckRow.isChecked(ledger, table.id())
                 ? deleter.collectableDirectories(table)
                 : null;
     }
@@ -179,8 +197,7 @@ public final class Collector {
                 : null;
     }
 
-    private boolean isCollected(TableState table, Changed named, Transaction basis) {
-        return new Managed(ledger.rows(), Inherited.fixed(basis, named.name().namespace()))
-                .collects(table.definition());
+    private @Nullable Grace graceOf(TableState table, Changed named, Transaction basis) {
+        return new Managed(ledger.rows(), Inherited.fixed(basis, named.name().namespace())).grace(table.definition());
     }
 }

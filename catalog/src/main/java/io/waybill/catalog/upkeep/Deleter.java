@@ -40,6 +40,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -217,7 +218,8 @@ final class Deleter {
         boolean sparesAll = dropped.wasPostponed(ledger.rows())
                 || mayHaveLeftBeforeRestore(
                         table.id(), table.definition().metadata().uuid(), own);
-        Supplier<List<String>> unshared = () -> sparesAll ? List.of() : unsharedDirectories(table);
+        Supplier<List<String>> unshared =
+                () -> sparesAll ? List.of() : Objects.requireNonNullElse(unsharedDirectories(table), List.of());
         if (new Purge(warehouse, locks, unshared).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()))) {
             return true;
         }
@@ -230,9 +232,16 @@ final class Deleter {
         return false;
     }
 
-    /** Where the collector may delete a table's files, which is nowhere if the catalog cannot read all of the table. */
+    /**
+     * Where the collector may delete a table's files, which is nowhere if the catalog cannot read all of the table. It is null
+     * while the catalog cannot read another table, which may yet be dropped.
+     */
+    @Nullable
     List<String> collectableDirectories(TableState table) {
         List<String> unshared = unsharedDirectories(table);
+        if (unshared == null) {
+            return null;
+        }
         boolean sparesAll = unshared.isEmpty()
                 || Footprint.mayBeAnywhere(new Overlay(ledger.rows(), List.of()), table.id())
                 || mayHaveLeftBeforeRestore(
@@ -240,14 +249,17 @@ final class Deleter {
         return sparesAll ? List.of() : unshared;
     }
 
-    private List<String> unsharedDirectories(TableState table) {
+    private @Nullable List<String> unsharedDirectories(TableState table) {
         Parallel.await(ledger.sync());
         // This comes first, since a survey enters a table under its directories before it ends the doubt.
         if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
             throw new UnavailableException("A table has just been registered, and the next sweep reads it first");
         }
-        if (hasCopy(table) || Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
+        if (hasCopy(table)) {
             return List.of();
+        }
+        if (Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
+            return null;
         }
         return table.definition().territory().directories().stream()
                 .filter(directory -> !Footprint.isShared(ledger.rows(), directory, table.id()))

@@ -1,5 +1,7 @@
 package io.waybill.catalog.upkeep;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
@@ -10,10 +12,13 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Expires snapshots where a table, a namespace above it or the catalog asks for that. The {@link Janitor} calls it, and
@@ -24,8 +29,15 @@ public final class Expirer {
     /** One table with a long history must not keep the others, or a caller, waiting for longer. */
     private static final Duration TIME_PER_TABLE = Duration.ofSeconds(15);
 
+    private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
+
     private final Ledger ledger;
     private final Pipeline pipeline;
+    /** The tables whose retention was lately found waiting, so that each is reported once. */
+    private final Cache<Long, Changed> waiting = Caffeine.newBuilder()
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .executor(Runnable::run)
+            .build();
 
     public Expirer(Ledger ledger, Pipeline pipeline) {
         this.ledger = ledger;
@@ -60,10 +72,19 @@ public final class Expirer {
                 || managed.retention(table.definition()) == null) {
             return false;
         }
+        if (managed.retentionWaits(pipeline.preview(tableId))) {
+            if (waiting.asMap().put(tableId, changed) == null) {
+                LOG.warn(
+                        "The retention of {} waits, since an expiry would stop a stock Flink sink's upserts on format 3. Give the job Waybill's client, and set waybill.expire.enabled=true",
+                        MetadataJson.quote(changed.name().toString()));
+            }
+            return true;
+        }
+        waiting.invalidate(tableId);
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Expiry expiry;
         do {
-            expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), managed::retention, managed::collects);
+            expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), managed::retention, managed::grace);
         } while (expiry.isDue()
                 && pipeline.maintain(tableId, expiry, basis.conditions()) != null
                 && expiry.hasMore()

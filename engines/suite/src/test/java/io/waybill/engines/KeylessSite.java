@@ -23,6 +23,7 @@ record KeylessSite(LocalCluster cluster, Minio minio, StsProxy sts, NodeClient a
                 .jvmOptions("-Xmx1g")
                 .config("warehouse", Minio.WAREHOUSE)
                 .config("archive.location", Minio.WAREHOUSE + "/kept/archive")
+                .config("archive.retention", "1m")
                 .config("auth.admin-secret", secret)
                 .config("auth.share-client-secrets", "true")
                 .config("client.s3.endpoint", minio.uri().toString())

@@ -48,7 +48,7 @@ public final class Delegation implements AutoCloseable {
     private static final String TABLE = "/v1/namespaces/{namespace}/tables/{table}";
     private static final Set<Operation> SHOW_A_TABLE =
             Set.of(Operation.LOAD_TABLE, Operation.CREATE_TABLE, Operation.REGISTER_TABLE);
-    private static final TableDirectories NOWHERE = new TableDirectories(List.of(), List.of());
+    private static final TableDirectories NOWHERE = new TableDirectories(List.of(), List.of(), false);
 
     /** The catalog's tag, then whose handout came with it, and until when that is fresh. Any node can judge it. */
     private static final Pattern TAG = Pattern.compile("(?:W/)?(\"[^\"~]+)~(\\w+)~(\\d{1,18})\"");
@@ -90,7 +90,7 @@ public final class Delegation implements AutoCloseable {
         }
         return request.operation() == Operation.LOAD_TABLE
                 ? load(request, catalog)
-                : catalog.handle(request)
+                : catalog.handle(request.with(Map.of(TableReads.DEFINITION, "true")))
                         .thenComposeAsync(
                                 reply -> reply.status() == 200
                                         ? afterCreate(call, request, reply)

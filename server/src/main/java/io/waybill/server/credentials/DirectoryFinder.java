@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.catalog.tables.TableReads;
@@ -61,7 +62,8 @@ final class DirectoryFinder {
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }
-        String definition = TableReads.definitionOf(tableId, requireNonNull(Head.read(rows, tableId)));
-        return new Found(byDefinition.get(definition, _ -> TableDirectories.of(rows, tableId, bounds)), false);
+        boolean managed = Managed.in(name.namespace(), rows).collects(tableId);
+        String definition = TableReads.definitionOf(tableId, requireNonNull(Head.read(rows, tableId)), managed);
+        return new Found(byDefinition.get(definition, _ -> TableDirectories.of(rows, tableId, managed, bounds)), false);
     }
 }

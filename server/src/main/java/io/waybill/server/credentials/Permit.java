@@ -1,8 +1,10 @@
 package io.waybill.server.credentials;
 
 import io.waybill.catalog.Principal;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.TableDirectories;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
 
@@ -32,9 +34,13 @@ record Permit(
         return switch (action) {
             case READ -> directories.readable();
             case WRITE -> writes() ? directories.own() : List.of();
-            // A table whose files only the catalog may delete needs no more than an empty list here.
-            case DELETE -> privilege == Privilege.WRITE ? where(Action.WRITE) : List.of();
+            case DELETE -> privilege == Privilege.WRITE && !directories.managed() ? where(Action.WRITE) : List.of();
         };
+    }
+
+    /** Settings by which a client does not try what it would be denied. */
+    Map<String, String> clientConfig() {
+        return directories.managed() ? Managed.CLIENT_CONFIG : Map.of();
     }
 
     /** The path of one of the table's endpoints, relative to the catalog's URI. */

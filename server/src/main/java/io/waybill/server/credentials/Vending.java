@@ -137,6 +137,7 @@ public final class Vending extends Mechanism {
         String policy = SessionPolicy.of(permit, role == null ? "aws" : partitionOf(role), kmsKeys);
         Sts.Keys keys = sts.assumeRole(role, permit.principal().name(), policy, terms.lifetime());
         Map<String, String> config = new HashMap<>(referral(permit));
+        config.putAll(permit.clientConfig());
         config.put("s3.access-key-id", keys.id());
         config.put("s3.secret-access-key", keys.secret());
         config.put("s3.session-token", keys.token());

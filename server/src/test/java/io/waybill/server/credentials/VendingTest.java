@@ -159,7 +159,7 @@ class VendingTest {
                 Principal.named(principal),
                 Privilege.WRITE,
                 TableIdentifier.of(Namespace.of(namespace), "t"),
-                new TableDirectories(List.of("s3://bucket/" + directory), List.of()),
+                new TableDirectories(List.of("s3://bucket/" + directory), List.of(), false),
                 false);
     }
 }

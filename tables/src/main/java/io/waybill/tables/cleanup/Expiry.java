@@ -16,6 +16,7 @@ import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Garbage;
+import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.RowKind;
@@ -27,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
@@ -46,7 +46,7 @@ public final class Expiry implements Change {
 
     private final List<SinkCheckpoint> checkpoints;
     private final Function<Definition, @Nullable Retention> retention;
-    private final Predicate<Definition> isCollected;
+    private final Function<Definition, @Nullable Grace> grace;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
     private boolean overtaken;
@@ -59,8 +59,8 @@ public final class Expiry implements Change {
             Draft preview,
             Rows rows,
             Function<Definition, @Nullable Retention> retention,
-            Predicate<Definition> isCollected) {
-        this.isCollected = isCollected;
+            Function<Definition, @Nullable Grace> grace) {
+        this.grace = grace;
         this.retention = retention;
         this.checkpoints = SinkCheckpoint.all(rows, preview.tableId());
         Retention wanted = retention.apply(preview.definition());
@@ -103,6 +103,7 @@ public final class Expiry implements Change {
 
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
+        draft.collectAfter(grace);
         List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft.definition()));
         overtaken = expired == null;
         if (!overtaken && hasLapsedTags) {
@@ -111,7 +112,7 @@ public final class Expiry implements Change {
         if (expired == null || expired.isEmpty()) {
             return;
         }
-        draft.collectIf(isCollected);
+
         // The collector finds data files through the lists and manifests, and deletes those itself.
         if (!draft.isCollected() && draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
             collectGarbage(draft, expired);
@@ -162,7 +163,7 @@ public final class Expiry implements Change {
             // A registered table's files may also belong to the table that it was copied from.
             if (Manifests.isCatalogs(snapshot.manifestList())
                     && landed.source() != Snapshots.sourceOf(snapshot.manifestList())) {
-                Garbage.add(draft, snapshot.manifestList());
+                Garbage.add(draft, snapshot.manifestList(), Grace.USUAL.millis());
             }
             byte[] retired = table.rows()
                     .get(RowKind.RETIRED
@@ -170,7 +171,9 @@ public final class Expiry implements Change {
                             .fixed(snapshot.id())
                             .pack());
             if (retired != null && landed.serial() < oldestKept && draft.isOneRunSince(landed.serial())) {
-                new Unpacker(retired).untilEnd(Unpacker::text).forEach(file -> Garbage.add(draft, file));
+                new Unpacker(retired)
+                        .untilEnd(Unpacker::text)
+                        .forEach(file -> Garbage.add(draft, file, Grace.USUAL.millis()));
             }
         }
     }

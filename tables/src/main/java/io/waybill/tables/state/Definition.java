@@ -96,7 +96,11 @@ public final class Definition {
     }
 
     /** Which table a definition is of, and where it puts files. */
-    public record Placement(String uuid, Territory territory) {}
+    public record Placement(String uuid, String location, Map<String, String> properties) {
+        public Territory territory() {
+            return new Territory(location, properties);
+        }
+    }
 
     /** Reads no schema. Null if there is no such table. */
     public static @Nullable Placement placement(Rows rows, long tableId) {
@@ -107,11 +111,8 @@ public final class Definition {
                         new String(row, UTF_8),
                         json -> new Placement(
                                 json.path("table-uuid").asText(Long.toString(tableId)),
-                                new Territory(
-                                        JsonUtil.getString("location", json),
-                                        json.has("properties")
-                                                ? JsonUtil.getStringMap("properties", json)
-                                                : Map.of())));
+                                JsonUtil.getString("location", json),
+                                json.has("properties") ? JsonUtil.getStringMap("properties", json) : Map.of()));
     }
 
     static Definition read(Rows rows, long tableId) {

@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
@@ -88,7 +87,7 @@ public final class Draft {
     private boolean blind;
     private @Nullable String adoptedFile;
     private Function<String, List<Lineage>> tablesByUuid = _ -> List.of();
-    private Predicate<Definition> isCollected = _ -> false;
+    private Function<Definition, @Nullable Grace> grace = _ -> null;
 
     /** @param table the version to build on, or null for a new table */
     public Draft(long tableId, @Nullable TableState table, Overlay rows, long stamp, long nowMillis) {
@@ -135,14 +134,14 @@ public final class Draft {
         return tablesByUuid.apply(definition().metadata().uuid());
     }
 
-    /** Tells it how to find out whether the table is managed, which it asks only if it removes snapshots or statistics. */
-    public void collectIf(Predicate<Definition> test) {
-        isCollected = test;
+    /** Tells it where to get the grace of a table that is managed. It asks only when it lets go of files. */
+    public void collectAfter(Function<Definition, @Nullable Grace> graceIfManaged) {
+        grace = graceIfManaged;
     }
 
     /** Whether the snapshots and statistics that it removes become {@link Uncollected}. */
     public boolean isCollected() {
-        return rows.get(Uncollected.flagKey(tableId)) != null || isCollected.test(definition());
+        return rows.get(Uncollected.flagKey(tableId)) != null || grace.apply(definition()) != null;
     }
 
     /** Gives a new table's first version, and so its metadata file, a number other than 1. */
@@ -479,12 +478,17 @@ public final class Draft {
         if (excess <= 0) {
             return;
         }
-        if (definition().metadata().propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
+        Grace managed = grace.apply(definition());
+        if (managed != null
+                || definition()
+                        .metadata()
+                        .propertyAsBoolean(TableProperties.METADATA_DELETE_AFTER_COMMIT_ENABLED, false)) {
+            long graceMillis = requireNonNullElse(managed, Grace.USUAL).metadataFileMillis();
             log.stream()
                     .limit(excess)
                     .map(entry -> entry.field("metadata-file"))
                     .filter(file -> MetadataFiles.isCatalogs(file, tableId))
-                    .forEach(file -> Garbage.add(this, file));
+                    .forEach(file -> Garbage.add(this, file, graceMillis));
         }
         lists.remove(ListKind.METADATA_LOG, log.oldest((int) excess));
     }

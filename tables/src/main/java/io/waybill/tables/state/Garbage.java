@@ -4,7 +4,6 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.files.Locations;
-import java.time.Duration;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +14,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Garbage(
         long dueMillis, String tableUuid, @Nullable Long tableId, String location) {
-    private static final Duration GRACE = Duration.ofHours(1);
-
-    /** Executors open the metadata file that their job loaded, hours later. */
-    private static final Duration METADATA_FILE_GRACE = Duration.ofHours(6);
-
     /** A writer can make its own list name another table's manifest, so a file outside the table's directories is left. */
-    public static void add(Draft draft, String location) {
+    public static void add(Draft draft, String location, long graceMillis) {
         if (MetadataFiles.directories(draft.lineage().rows()::get, draft.tableId(), draft.definition())
                 .noneMatch(directory -> Locations.isUnder(directory, location))) {
             return;
         }
         String uuid = draft.definition().metadata().uuid();
-        Duration grace = location.endsWith(".metadata.json") ? METADATA_FILE_GRACE : GRACE;
-        Garbage file = new Garbage(draft.nowMillis() + grace.toMillis(), uuid, draft.tableId(), location);
+        Garbage file = new Garbage(draft.nowMillis() + graceMillis, uuid, draft.tableId(), location);
         draft.lineage()
                 .rows()
                 .put(file.key(), new Packer().text(uuid).number(draft.tableId()).pack());

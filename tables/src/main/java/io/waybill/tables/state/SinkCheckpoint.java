@@ -14,9 +14,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param position how far the stream had come
  * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the row was written before lines were kept
+ * @param hasUpserted whether the stream has ever committed delete files
  */
 public record SinkCheckpoint(
-        String stream, long serial, long snapshotId, long atMillis, String position, String branch, long line) {
+        String stream,
+        long serial,
+        long snapshotId,
+        long atMillis,
+        String position,
+        String branch,
+        long line,
+        boolean hasUpserted) {
     public static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
 
     /** Each stream's last commit to each branch. */
@@ -46,6 +54,10 @@ public record SinkCheckpoint(
         return position.startsWith("epoch ");
     }
 
+    public boolean isFlinks() {
+        return stream.startsWith("flink");
+    }
+
     public boolean isKafkas() {
         return stream.startsWith(KAFKA_OFFSETS);
     }
@@ -64,12 +76,13 @@ public record SinkCheckpoint(
                 in.number(),
                 in.text(),
                 in.hasMore() ? in.text() : SnapshotRef.MAIN_BRANCH,
-                in.hasMore() ? in.number() : 0);
+                in.hasMore() ? in.number() : 0,
+                in.hasMore() && in.flag());
     }
 
     private byte[] row() {
         Packer out = new Packer().number(serial).fixed(snapshotId).number(atMillis);
-        return out.text(position).text(branch).number(line).pack();
+        return out.text(position).text(branch).number(line).flag(hasUpserted).pack();
     }
 
     private static Packer key(Lineage table, String stream) {

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
 import java.lang.reflect.Field;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -102,6 +103,8 @@ public final class PropertyRules {
             }
         });
         rules.put("waybill.managed", TRUE_OR_FALSE);
+        rules.put(
+                "waybill.managed.grace-ms", wholeNumber(0, Duration.ofDays(365).toMillis()));
         rules.put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser::fromJson);
         rules.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, MetricsModes::fromString);
         rules.put(TableProperties.WRITE_DISTRIBUTION_MODE, DistributionMode::fromName);

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +123,11 @@ public final class SinkCheckpoints {
     static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
         positions(summary).forEach((stream, position) -> {
             Ancestry.Place place = requireNonNull(table.landed(snapshotId)).place();
-            new SinkCheckpoint(stream, place.serial(), snapshotId, atMillis, position, branch, place.line())
+            SinkCheckpoint last = SinkCheckpoint.last(table, stream);
+            boolean hasUpserted = summary.containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP)
+                    || (last != null && last.hasUpserted());
+            new SinkCheckpoint(
+                            stream, place.serial(), snapshotId, atMillis, position, branch, place.line(), hasUpserted)
                     .record(table);
         });
     }
