@@ -5,9 +5,12 @@ import java.lang.reflect.Proxy;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Steps into Iceberg's fluent builders, whose classes cannot be extended and whose interfaces are long. */
-final class Intercepted {
-    interface Interceptor {
+/**
+ * Steps into Iceberg's fluent builders, whose classes cannot be extended and whose interfaces are long. It is public only
+ * for the compaction job.
+ */
+public final class Intercepted {
+    public interface Interceptor {
         @Nullable
         Object around(String method, Object[] arguments, Supplier<@Nullable Object> proceed);
     }
@@ -21,7 +24,7 @@ final class Intercepted {
         };
     }
 
-    static <T> T of(Class<T> type, T target, Interceptor interceptor) {
+    public static <T> T of(Class<T> type, T target, Interceptor interceptor) {
         return as(type, target, interceptor);
     }
 
@@ -31,7 +34,7 @@ final class Intercepted {
      * @param interceptor must answer those of the type's methods that the target lacks
      */
     @SuppressWarnings("ReferenceEquality")
-    static <T> T as(Class<T> type, Object target, Interceptor interceptor) {
+    public static <T> T as(Class<T> type, Object target, Interceptor interceptor) {
         return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, (proxy, method, args) -> {
             if (method.getName().equals("equals")) {
                 return proxy == args[0];

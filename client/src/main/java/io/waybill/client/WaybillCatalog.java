@@ -4,9 +4,11 @@ import io.waybill.client.transport.Call;
 import io.waybill.client.transport.RetryPolicy;
 import io.waybill.client.transport.Sender;
 import io.waybill.client.transport.Transport;
+import io.waybill.protocol.Finding;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -20,6 +22,7 @@ import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.LoadContext;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NoSuchTableException;
@@ -64,6 +67,11 @@ public final class WaybillCatalog extends RESTCatalog {
      */
     public Outcome outcome(UUID key) {
         return Commit.resume(key).outcome(wiring.sender());
+    }
+
+    /** The tables in or below a namespace that have one of some findings, worst first. The empty namespace holds all. */
+    public List<TableIdentifier> tablesWith(Set<Finding> findings, Namespace namespace) {
+        return findings.isEmpty() ? List.of() : Ranking.read(wiring.sender(), findings, namespace);
     }
 
     /** Changes several tables, all or none, under a commit's key. */

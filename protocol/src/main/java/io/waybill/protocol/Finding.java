@@ -1,6 +1,8 @@
 package io.waybill.protocol;
 
 import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /** What the catalog can find wrong with a table. The compaction job counts by the same rules, so that its work ends a finding. */
 public enum Finding {
@@ -28,6 +30,8 @@ public enum Finding {
     /** A manifest of Iceberg's default size holds at least so many, even of a wide table. */
     private static final int FILES_PER_MANIFEST = 1000;
 
+    private static final Pattern NUMBER = Pattern.compile("-?\\d{1,18}");
+
     private final String remedy;
 
     Finding(String remedy) {
@@ -41,6 +45,12 @@ public enum Finding {
     /** Its name in replies, metrics and commands. */
     public String label() {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    /** A number among properties or in a summary. Any other text counts as unset, so that it stops no ranking or job. */
+    public static long number(Map<String, String> values, String name, long fallback) {
+        String text = values.get(name);
+        return text != null && NUMBER.matcher(text).matches() ? Long.parseLong(text) : fallback;
     }
 
     /** The data files beyond those that a table would have if each were of its target size. It may be negative. */

@@ -4,11 +4,11 @@ import static io.waybill.protocol.Finding.DELETE_FILES_LEFT;
 import static io.waybill.protocol.Finding.FILES_THRESHOLD;
 import static io.waybill.protocol.Finding.MANIFESTS_THRESHOLD;
 import static io.waybill.protocol.Finding.SMALL_FILES_LEFT;
+import static io.waybill.protocol.Finding.number;
 import static java.util.Objects.requireNonNullElse;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT;
 
-import com.google.common.primitives.Longs;
 import io.waybill.protocol.Finding;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.TableCounts;
@@ -87,14 +87,17 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
         Long manifests = counts.manifests();
         long files = requireNonNullElse(data, 0L) + requireNonNullElse(deletes, 0L);
         if (data != null && bytes != null) {
-            long target = number(counts, WRITE_TARGET_FILE_SIZE_BYTES, WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
+            long target =
+                    number(counts.properties(), WRITE_TARGET_FILE_SIZE_BYTES, WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT);
             double surplus = (double) Finding.surplusFiles(data, bytes, target);
-            scores.put(Finding.SMALL_FILES, (surplus - number(counts, SMALL_FILES_LEFT, 0)) / FILES_THRESHOLD);
+            scores.put(
+                    Finding.SMALL_FILES,
+                    (surplus - number(counts.properties(), SMALL_FILES_LEFT, 0)) / FILES_THRESHOLD);
         }
         if (deletes != null) {
             scores.put(
                     Finding.DELETE_FILES,
-                    (deletes.doubleValue() - number(counts, DELETE_FILES_LEFT, 0)) / FILES_THRESHOLD);
+                    (deletes.doubleValue() - number(counts.properties(), DELETE_FILES_LEFT, 0)) / FILES_THRESHOLD);
         }
         if (manifests != null) {
             scores.put(Finding.MANIFESTS, (double) Finding.surplusManifests(manifests, files) / MANIFESTS_THRESHOLD);
@@ -104,9 +107,5 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
             scores.put(Finding.UNKNOWN, 1.0);
         }
         return scores;
-    }
-
-    private static long number(TableCounts counts, String property, long fallback) {
-        return requireNonNullElse(Longs.tryParse(counts.properties().getOrDefault(property, "")), fallback);
     }
 }

@@ -58,8 +58,13 @@ final class Engine implements AutoCloseable {
     private Engine(String name, List<String> command) throws IOException {
         Path directory = Checkout.workDirectory(name);
         log = directory.resolve(name + ".log");
-        ProcessBuilder builder =
-                new ProcessBuilder(command).directory(directory.toFile()).redirectError(log.toFile());
+        process = processIn(directory, command).redirectError(log.toFile()).start();
+        statements = new PrintStream(process.getOutputStream(), false, UTF_8);
+        replies = new Scanner(process.getInputStream(), UTF_8).useDelimiter(Shell.END);
+    }
+
+    static ProcessBuilder processIn(Path directory, List<String> command) {
+        ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
         builder.environment()
                 .putAll(Map.of(
                         "PYTHONPATH",
@@ -68,9 +73,7 @@ final class Engine implements AutoCloseable {
                         "127.0.0.1",
                         "AWS_EC2_METADATA_DISABLED",
                         "true"));
-        process = builder.start();
-        statements = new PrintStream(process.getOutputStream(), false, UTF_8);
-        replies = new Scanner(process.getInputStream(), UTF_8).useDelimiter(Shell.END);
+        return builder;
     }
 
     /** A table that has had each of these on a column has so many schemas that the catalog defers the earlier ones. */
@@ -150,6 +153,10 @@ final class Engine implements AutoCloseable {
     /** Kills the process, as a crash would. */
     @Override
     public void close() {
+        kill(process);
+    }
+
+    static void kill(Process process) {
         // On a process that ended long ago, onExit would wait for whichever has its pid now.
         if (process.isAlive()) {
             process.destroyForcibly().onExit().join();
@@ -162,6 +169,11 @@ final class Engine implements AutoCloseable {
     }
 
     private static Engine java(String module, String main, Client client, List<String> options) throws IOException {
+        return new Engine(module, javaCommand(module, "io.waybill.engines." + module + "." + main, client, options));
+    }
+
+    static List<String> javaCommand(String module, String main, Client client, List<String> options)
+            throws IOException {
         Path target = Checkout.file("engines/" + module + "/target");
         List<String> classPath = new ArrayList<>(
                 List.of(target.resolve("classes").toString(), Files.readString(target.resolve("classpath"))));
@@ -172,9 +184,8 @@ final class Engine implements AutoCloseable {
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(JVM_OPTIONS);
         command.addAll(options);
-        command.addAll(List.of(
-                "-cp", String.join(File.pathSeparator, classPath), "io.waybill.engines." + module + "." + main));
-        return new Engine(module, command);
+        command.addAll(List.of("-cp", String.join(File.pathSeparator, classPath), main));
+        return command;
     }
 
     /** One at a time, since the first call installs it. */

@@ -1,0 +1,114 @@
+package io.waybill.client.compaction;
+
+import io.waybill.protocol.Finding;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.util.BinPacking;
+import org.apache.iceberg.util.ContentFileUtil;
+import org.apache.iceberg.util.DeleteFileSet;
+import org.apache.iceberg.util.PartitionMap;
+
+/**
+ * All that is worth rewriting in one snapshot. A large file is copied only to grow by half or to shed deletes, so a job that
+ * runs every minute does not copy it every minute.
+ *
+ * @param groups files of one partition, which become about one file
+ * @param dangling the delete files that apply to no data file
+ * @param dataFilesSaved how many fewer the table would have afterwards, and likewise {@code deleteFilesSaved}
+ */
+record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dataFilesSaved, long deleteFilesSaved) {
+    /** Iceberg's default. */
+    static final int MIN_FILES_TO_MERGE = 5;
+
+    private static final int MAX_DELETE_FILES = 5;
+    private static final double MAX_DELETED_SHARE = 0.1;
+
+    /** A file below this share of the target costs less to copy than to open again and again. */
+    private static final double TINY_SHARE = 1.0 / 64;
+
+    /** @param deletes all of the snapshot's delete files */
+    static Plan of(
+            List<FileScanTask> files,
+            Collection<DeleteFile> deletes,
+            Map<Integer, PartitionSpec> specs,
+            long targetBytes,
+            int maxGroupFiles,
+            long maxGroupBytes) {
+        if (files.isEmpty()) {
+            return new Plan(List.of(), List.of(), 0, 0);
+        }
+        PartitionMap<List<FileScanTask>> partitions = PartitionMap.create(specs);
+        DeleteFileSet dangling = DeleteFileSet.of(deletes);
+        for (FileScanTask task : files) {
+            partitions
+                    .computeIfAbsent(task.file().specId(), task.file().partition(), ArrayList::new)
+                    .add(task);
+            task.deletes().forEach(dangling::remove);
+        }
+        var packer =
+                new BinPacking.ListPacker<FileScanTask>(Math.min(targetBytes, maxGroupBytes), 1, false, maxGroupFiles);
+        List<List<FileScanTask>> groups = new ArrayList<>();
+        DeleteFileSet staying = DeleteFileSet.create();
+        long saved = 0;
+        for (List<FileScanTask> partition : partitions.values()) {
+            partition.sort(Comparator.comparingLong(FileScanTask::length));
+            int mergeable = mergeable(partition, targetBytes);
+            List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable));
+            saved += mergeable == 0 ? 0 : mergeable - 1 - bytesOf(chosen) / targetBytes;
+            for (FileScanTask task : partition.subList(mergeable, partition.size())) {
+                if (hasManyDeletes(task)) {
+                    chosen.add(task);
+                } else {
+                    staying.addAll(task.deletes());
+                }
+            }
+            groups.addAll(packer.pack(chosen, FileScanTask::length));
+        }
+        groups.removeIf(group -> group.size() == 1 && !hasManyDeletes(group.get(0)));
+        if (groups.isEmpty() && !dangling.isEmpty()) {
+            // Dangling deletes can go only together with a data file, for the reason that Round gives.
+            files.stream()
+                    .min(Comparator.comparingLong(FileScanTask::length))
+                    .ifPresent(smallest -> groups.add(List.of(smallest)));
+        }
+        return new Plan(groups, List.copyOf(dangling), saved, (long) deletes.size() - staying.size());
+    }
+
+    static long bytesOf(List<FileScanTask> files) {
+        return files.stream().mapToLong(FileScanTask::length).sum();
+    }
+
+    /** Work goes on to half of the catalog's threshold, so that a table does not return to the ranking at once. */
+    boolean isWorthwhile() {
+        return Math.max(dataFilesSaved, deleteFilesSaved) >= Finding.FILES_THRESHOLD / 2;
+    }
+
+    /** How many of the smallest files to merge: up to the last that is tiny, or at most twice the sum of those before it. */
+    private static int mergeable(List<FileScanTask> smallestFirst, long targetBytes) {
+        int count = 0;
+        long sum = 0;
+        for (int i = 0; i < smallestFirst.size(); i++) {
+            long length = smallestFirst.get(i).length();
+            if (length < targetBytes / 2 && (length <= 2 * sum || length < TINY_SHARE * targetBytes)) {
+                count = i + 1;
+            }
+            sum += length;
+        }
+        return count < MIN_FILES_TO_MERGE ? 0 : count;
+    }
+
+    private static boolean hasManyDeletes(FileScanTask task) {
+        long deletedRows = task.deletes().stream()
+                .filter(ContentFileUtil::isFileScoped)
+                .mapToLong(DeleteFile::recordCount)
+                .sum();
+        return task.deletes().size() >= MAX_DELETE_FILES
+                || deletedRows > MAX_DELETED_SHARE * task.file().recordCount();
+    }
+}

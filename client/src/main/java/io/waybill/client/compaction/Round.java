@@ -1,0 +1,152 @@
+package io.waybill.client.compaction;
+
+import io.waybill.client.Intercepted;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableScan;
+import org.apache.iceberg.actions.ActionsProvider;
+import org.apache.iceberg.actions.RewriteDataFiles;
+import org.apache.iceberg.actions.SizeBasedFileRewritePlanner;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.io.CloseableIterable;
+
+/**
+ * One run of Iceberg's action that rewrites data files, on the files that the job chose. The action takes no list of files,
+ * so it is shown a table whose scan finds only those. The action reads, writes, validates and cleans up as it always does.
+ *
+ * <p>Each commit is validated from the snapshot in which the files were planned. A later one would bring back the rows
+ * that were deleted in between.
+ *
+ * <p>The first commit also removes dangling delete files. Iceberg's action for those fails if any commit lands while it
+ * runs. A commit that removed only them would pass a rollback, after which they apply again. One that replaces a data
+ * file fails then.
+ */
+final class Round {
+    private static final int MAX_COMMITS = 16;
+    private static final int MAX_DANGLING = 20_000;
+
+    private final Table planned;
+    private final long snapshotId;
+    private final Table target;
+    private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
+    private List<DeleteFile> dangling;
+    private int danglingRemoved;
+
+    /** Spark ships only a table that shows its operations. */
+    interface ShippableTable extends Table, HasTableOperations {}
+
+    /** @param conflicts commits that did not land because another had changed their files */
+    record Result(int dataFilesRemoved, int dataFilesAdded, int deleteFilesRemoved, long bytes, int conflicts) {
+        static final Result NONE = new Result(0, 0, 0, 0, 0);
+
+        Result plus(Result other) {
+            return new Result(
+                    dataFilesRemoved + other.dataFilesRemoved,
+                    dataFilesAdded + other.dataFilesAdded,
+                    deleteFilesRemoved + other.deleteFilesRemoved,
+                    bytes + other.bytes,
+                    conflicts + other.conflicts);
+        }
+    }
+
+    /**
+     * @param planned an object of the table that stays at the planned snapshot, so that no history is ever loaded
+     * @param target another object of it, which commits
+     */
+    Round(Table planned, long snapshotId, Table target, List<DeleteFile> dangling) {
+        this.planned = planned;
+        this.snapshotId = snapshotId;
+        this.target = target;
+        this.dangling = dangling.subList(0, Math.min(dangling.size(), MAX_DANGLING));
+    }
+
+    Result run(ActionsProvider actions, List<List<FileScanTask>> groups, int parallelism) {
+        RewriteDataFiles.Result done = actions.rewriteDataFiles(
+                        showingOnly(groups.stream().flatMap(List::stream).toList()))
+                .options(options(groups, parallelism))
+                .execute();
+        // With partial progress the action only logs what fails.
+        for (RuntimeException failure : failures) {
+            if (!isConflict(failure)) {
+                throw failure;
+            }
+        }
+        if (!done.rewriteFailures().isEmpty()) {
+            throw new IllegalStateException(
+                    "Spark failed to rewrite " + done.failedDataFilesCount() + " files, and its log says why");
+        }
+        return new Result(
+                done.rewrittenDataFilesCount(),
+                done.addedDataFilesCount(),
+                done.removedDeleteFilesCount() + danglingRemoved,
+                done.rewrittenBytesCount(),
+                failures.size());
+    }
+
+    static boolean isConflict(RuntimeException failure) {
+        return failure instanceof ValidationException || failure instanceof CommitFailedException;
+    }
+
+    /** With these the action takes every file that it is shown, and groups them about as the plan did. */
+    private static Map<String, String> options(List<List<FileScanTask>> groups, int parallelism) {
+        int files = groups.stream().mapToInt(List::size).max().orElseThrow();
+        long bytes = groups.stream().mapToLong(Plan::bytesOf).max().orElseThrow();
+        return Map.of(
+                SizeBasedFileRewritePlanner.REWRITE_ALL, "true",
+                SizeBasedFileRewritePlanner.MAX_FILE_GROUP_INPUT_FILES, Integer.toString(files),
+                RewriteDataFiles.MAX_FILE_GROUP_SIZE_BYTES, Long.toString(bytes),
+                RewriteDataFiles.MAX_CONCURRENT_FILE_GROUP_REWRITES, Integer.toString(parallelism),
+                RewriteDataFiles.PARTIAL_PROGRESS_ENABLED, "true",
+                RewriteDataFiles.PARTIAL_PROGRESS_MAX_COMMITS, Integer.toString(MAX_COMMITS));
+    }
+
+    private Table showingOnly(List<FileScanTask> files) {
+        return Intercepted.as(ShippableTable.class, planned, (method, arguments, proceed) -> switch (method) {
+            case "newScan" -> scanOf(files);
+            case "newRewrite" -> newRewrite();
+            default -> proceed.get();
+        });
+    }
+
+    private TableScan scanOf(List<FileScanTask> files) {
+        return Intercepted.of(TableScan.class, planned.newScan(), (method, arguments, proceed) -> {
+            Object result = method.equals("planFiles") ? CloseableIterable.withNoopClose(files) : proceed.get();
+            return result instanceof TableScan ? scanOf(files) : result;
+        });
+    }
+
+    private RewriteFiles newRewrite() {
+        RewriteFiles rewrite = target.newRewrite();
+        return Intercepted.of(RewriteFiles.class, rewrite, (method, arguments, proceed) -> {
+            try {
+                if (method.equals("validateFromSnapshot") && !arguments[0].equals(snapshotId)) {
+                    throw new IllegalStateException("A rewrite must be validated from the snapshot of its plan");
+                }
+                if (method.equals("commit")) {
+                    commit(rewrite);
+                    return null;
+                }
+                return proceed.get();
+            } catch (RuntimeException e) {
+                failures.add(e);
+                throw e;
+            }
+        });
+    }
+
+    /** One at a time, since each would otherwise rewrite manifests that the one before it has just replaced. */
+    private synchronized void commit(RewriteFiles rewrite) {
+        List<DeleteFile> carried = dangling;
+        dangling = List.of();
+        carried.forEach(rewrite::deleteFile);
+        rewrite.commit();
+        danglingRemoved += carried.size();
+    }
+}
