@@ -29,6 +29,7 @@ import io.waybill.catalog.names.NamespaceLocations;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableNames;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.tables.HistoryReads;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.catalog.tables.TableWrites;
 import io.waybill.catalog.turns.Turns;
@@ -105,6 +106,7 @@ public final class Catalog {
     private final TableWrites writes;
     private final TableReads reads;
     private final Views views;
+    private final HistoryReads history;
     private final Janitor janitor;
     private final WorkingMemory memory;
 
@@ -123,6 +125,7 @@ public final class Catalog {
         this.checks = new TableChecks(ledger, pipeline, warehouse, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
+        this.history = new HistoryReads(ledger, checks);
         this.views = new Views(ledger, warehouse, platform.random());
         this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform);
     }
@@ -235,6 +238,7 @@ public final class Catalog {
         return switch (request.operation()) {
             case LOAD_TABLE -> reads.load(request);
             case LOAD_CHANGES -> reads.changes(request);
+            case LOAD_HISTORY -> history.page(request);
             case TABLE_EXISTS -> reads.exists(request);
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));

@@ -15,6 +15,7 @@ public enum Operation {
     TABLE_EXISTS(false),
     LOAD_TABLE(false),
     LOAD_CHANGES(false),
+    LOAD_HISTORY(false),
     COMMIT_TABLE(true),
     APPEND(true),
     COMMIT_TRANSACTION(true),

@@ -19,7 +19,6 @@ import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retention is set once, at any level, and nothing holds it up for longer than it must. */
 class RetentionTest extends OnOneTable {
@@ -222,12 +221,26 @@ class RetentionTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Nothing expires by default, and a standard load must hold the whole history")
-    void aTableWithoutARetentionStaysOpenToStockClients() {
+    void aWindowReopensATableThatHasOutgrownItsFileAndKeepsItsHistory() {
+        catalog.raiseFormat();
         outgrowTheFile();
         sweepAfter(Duration.ofHours(10));
 
-        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(200);
+        Reply refused = get(Operation.LOAD_TABLE, Map.of());
+        assertThat(refused.status()).isEqualTo(413);
+        assertThat(TestCatalog.text(refused)).contains("waybill.history.window=");
+
+        Reply remedy = call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [{"action": "set-properties", "updates":
+                  {"waybill.history.window": "3", "waybill.history.window-ms": "0"}}]}""");
+
+        assertThat(TestCatalog.metadata(remedy).snapshots()).hasSize(3);
+        table.refresh();
+        land(Prepared.append(table, Lake.file(table)));
+        assertThat(TestCatalog.json(get(Operation.LOAD_CHANGES, Map.of("newest", "1")))
+                        .at("/sizes/snapshots")
+                        .asInt())
+                .isEqualTo(246);
     }
 
     @Test

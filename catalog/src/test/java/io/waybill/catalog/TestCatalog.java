@@ -189,6 +189,13 @@ final class TestCatalog {
         clockShift.addAndGet(time.toMillis());
     }
 
+    /** As when the last node of an earlier release has left. */
+    void raiseFormat() {
+        while (ClusterFormat.inForce(ledger.rows()) < ClusterFormat.NEWEST) {
+            new ClusterFormat(ledger, "node", ClusterFormat.NEWEST).negotiate(Set.of("node"));
+        }
+    }
+
     String newKey() {
         return Keys.mint(ledger.now(), ThreadLocalRandom.current()).toString();
     }

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.io.FileIO;
 
@@ -25,6 +27,7 @@ final class WatchedNode {
     /** How often it has read rows at one position, as it does for a table or a history that is not cached. */
     final AtomicInteger readings = new AtomicInteger();
 
+    final AtomicInteger rowsScanned = new AtomicInteger();
     final Catalog node;
 
     /** Holds up those who pass it until it is opened. */
@@ -65,7 +68,7 @@ final class WatchedNode {
             }
             return call.result();
         });
-        Rows rows = watch(Rows.class, catalog.ledger.rows(), (method, call) -> {
+        Rows rows = watch(Rows.class, counted(catalog.ledger.rows()), (method, call) -> {
             Object result = call.result();
             if (method.equals("get") || method.equals("note")) {
                 afterRow.accept((byte[]) call.arguments[0]);
@@ -78,7 +81,11 @@ final class WatchedNode {
             if (method.equals("propose")) {
                 beforeProposal.run();
             }
-            readings.addAndGet(method.equals("read") ? 1 : 0);
+            if (method.equals("read")) {
+                readings.incrementAndGet();
+                return catalog.ledger.read(
+                        view -> call.<Function<Rows, ?>>argument(0).apply(counted(view)));
+            }
             return method.equals("rows") ? rows : call.result();
         });
         this.node = new Catalog(ledger, io, settings, platform, _ -> Reply.noContent());
@@ -88,10 +95,25 @@ final class WatchedNode {
         return supplyAsync(() -> node.handle(request), Thread::startVirtualThread);
     }
 
+    private Rows counted(Rows rows) {
+        return watch(Rows.class, rows, (method, call) -> {
+            if (method.equals("scan")) {
+                BiPredicate<byte[], byte[]> count = (_, _) -> rowsScanned.incrementAndGet() > 0;
+                call.arguments[2] = count.and(call.<BiPredicate<byte[], byte[]>>argument(2));
+            }
+            return call.result();
+        });
+    }
+
     private static final class Invocation {
         Object target;
         Method method;
         Object[] arguments;
+
+        @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+        <T> T argument(int index) {
+            return (T) arguments[index];
+        }
 
         Object result() {
             try {

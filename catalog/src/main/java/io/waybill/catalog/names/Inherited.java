@@ -3,16 +3,20 @@ package io.waybill.catalog.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.WindowRule;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
@@ -45,6 +49,22 @@ public final class Inherited {
         Map<ByteBuffer, byte @Nullable []> read = new HashMap<>();
         keys(namespace).forEach(key -> read.put(ByteBuffer.wrap(key), transaction.get(key)));
         return new Inherited(key -> read.get(ByteBuffer.wrap(key)), namespace, CompletableFuture.completedFuture(null));
+    }
+
+    /**
+     * The windows of a namespace's tables. There are none before cluster format 2, since an older node would show all of a
+     * version whose file holds a part.
+     */
+    public static WindowRule.Finder windows(Rows rows, Namespace namespace) {
+        Inherited inherited = from(rows, namespace);
+        Map<String, Optional<String>> read = new ConcurrentHashMap<>();
+        return table -> {
+            WindowRule rule = WindowRule.of(property -> Optional.ofNullable(
+                            table.metadata().properties().get(property))
+                    .or(() -> read.computeIfAbsent(property, _ -> Optional.ofNullable(inherited.get(property))))
+                    .orElse(null));
+            return rule != null && ClusterFormat.inForce(rows) >= 2 ? rule : null;
+        };
     }
 
     /** The nearest first. */

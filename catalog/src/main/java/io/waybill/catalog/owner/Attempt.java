@@ -26,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -223,6 +224,8 @@ final class Attempt {
         Map<Lane, Draft> drafts = new HashMap<>();
         tips.forEach((lane, tip) -> drafts.put(lane, lane.draft(tip, step.stamp())));
         drafts.values().forEach(draft -> draft.readClock(platform.currentTimeMillis()));
+        targets.forEach(target -> Optional.ofNullable(drafts.get(target.lane()))
+                .ifPresent(draft -> draft.findWindowBy(target.windows(ledger.rows()))));
         try {
             Refusal foregone = commit.refusal();
             if (foregone != null) {

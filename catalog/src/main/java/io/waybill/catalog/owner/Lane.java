@@ -92,6 +92,7 @@ final class Lane {
     }
 
     synchronized Tip tip() {
+        shedHistory();
         // A refusal's table does not count: if it is out of date, refusals would hand it on to each other for ever.
         List<Overlay.Edits> edits = new ArrayList<>(undecided.size());
         TableState newest = null;
@@ -121,6 +122,11 @@ final class Lane {
 
     Draft draft(Tip tip, long stamp) {
         return new Draft(tableId, tip.table, tip.rows, stamp, ledger.now());
+    }
+
+    /** A draft to look at, on a committed version. */
+    Draft draftOn(TableState table) {
+        return new Draft(tableId, table, new Overlay(ledger.rows(), List.of()), 0, ledger.now());
     }
 
     /**
@@ -164,6 +170,28 @@ final class Lane {
         } else if (index >= 0) {
             undecided.subList(index, undecided.size()).clear();
             generation++;
+        }
+    }
+
+    /**
+     * Keeps a table with a window from growing in memory with each commit. A hot table's queue is never empty, so the
+     * queued versions shed too, and hand their lists on.
+     */
+    private void shedHistory() {
+        if (committed == null || !committed.hasHistoryToShed()) {
+            return;
+        }
+        Head known = committed.head();
+        committed = committed.shed(ledger, known, this::reweigh);
+        reweigh();
+        // The first link was built on a committed version. If another node has gone past that, the queue is doomed
+        // anyway.
+        if (undecided.stream()
+                .filter(link -> link.edits != null)
+                .allMatch(link -> requireNonNull(link.table).head().version() > known.version())) {
+            undecided.replaceAll(link -> link.edits == null
+                    ? link
+                    : new Link(link.step, requireNonNull(link.table).shed(ledger, known, this::reweigh), link.edits));
         }
     }
 

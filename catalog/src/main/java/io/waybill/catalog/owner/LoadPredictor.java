@@ -1,7 +1,6 @@
 package io.waybill.catalog.owner;
 
 import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.ListKind;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -23,7 +22,7 @@ final class LoadPredictor {
 
     boolean willWant(Draft version) {
         return versionsLeft.getAndUpdate(left -> Math.max(0, left - 1)) > 0
-                && version.list(ListKind.SNAPSHOTS).size() <= MAX_SNAPSHOTS
+                && version.snapshotsInFile() <= MAX_SNAPSHOTS
                 && version.refs().size() <= MAX_SNAPSHOTS
                 && !version.definition().hasManySchemas()
                 && version.fitsInFile();

@@ -30,10 +30,13 @@ import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Window;
+import io.waybill.tables.state.WindowRule;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -187,24 +190,30 @@ public final class Pipeline {
 
     /** Like {@link #committed}, but a version with a metadata file, which is written and recorded if need be. */
     public @Nullable TableState filed(long tableId) {
+        return filed(tableId, null);
+    }
+
+    /** @param windows null if any file will do, and a new one keeps the window's rule as it is */
+    private @Nullable TableState filed(long tableId, WindowRule.@Nullable Finder windows) {
         Lane lane = lanes.of(tableId);
         TableState table = lane.committed();
-        if (table == null || table.head().file() != null) {
+        if (table == null || hasCurrentFile(table, windows)) {
             return table;
         }
         return untilDecided(() -> {
             // The history is read before the lock is taken, so that appends go on while a long one is read.
-            requireNonNullElse(lane.committed(), table).readHistory();
+            TableState latest = requireNonNullElse(lane.committed(), table);
+            withWindows(lane.draftOn(latest), windows).readAheadInto(latest);
             try (Step step = newStep(new Transaction(ledger.rows()))) {
-                return locked(lane, () -> enqueueFile(lane, step)).get();
+                return locked(lane, () -> enqueueFile(lane, step, windows)).get();
             }
         });
     }
 
-    /** Like {@link #filed}, for a reader who may well come back. */
-    public @Nullable TableState loaded(long tableId) {
+    /** Like {@link #filed}, for a reader who may well come back. The file has the window that the table should have now. */
+    public @Nullable TableState loaded(long tableId, WindowRule.Finder windows) {
         lanes.of(tableId).loads.noteLoad();
-        return filed(tableId);
+        return filed(tableId, windows);
     }
 
     /** Tries once to make a change of the catalog's own, which needs neither a key nor a turn. */
@@ -227,8 +236,26 @@ public final class Pipeline {
         return requireNonNull(locks.holding(List.of(lane.tableId()), _ -> work.get()));
     }
 
+    private boolean hasCurrentFile(TableState table, WindowRule.@Nullable Finder windows) {
+        Window window = table.head().window();
+        return table.head().file() != null
+                && hasRule(table, windows)
+                && (windows == null || window == null || !window.isStale(ledger.now()));
+    }
+
+    private static boolean hasRule(TableState table, WindowRule.@Nullable Finder windows) {
+        return windows == null || Objects.equals(table.head().windowRule(), windows.of(table.definition()));
+    }
+
+    private static Draft withWindows(Draft draft, WindowRule.@Nullable Finder windows) {
+        if (windows != null) {
+            draft.findWindowBy(windows);
+        }
+        return draft;
+    }
+
     /** Loads that arrive together share one file, and a standard commit's file serves them too. */
-    private Supplier<@Nullable TableState> enqueueFile(Lane lane, Step step) {
+    private Supplier<@Nullable TableState> enqueueFile(Lane lane, Step step, WindowRule.@Nullable Finder windows) {
         // The tip is read first, since a file that another node records meanwhile would otherwise get a needless
         // successor.
         Lane.Tip tip = lane.tip();
@@ -236,13 +263,13 @@ public final class Pipeline {
         if (current == null) {
             throw new UnavailableException("The table has just been erased");
         }
-        if (current.head().file() != null) {
+        if (hasCurrentFile(current, windows)) {
             return () -> current;
         }
         Lane.Link link = lane.nextWithFile(current.head().version());
-        return link != null
+        return link != null && hasRule(requireNonNull(link.table()), windows)
                 ? () -> link.step().awaitDecision() ? link.table() : null
-                : enqueue(lane, tip, step, (_, _) -> {});
+                : enqueue(lane, tip, step, (draft, _) -> withWindows(draft, windows));
     }
 
     /** Builds and queues a change to one table, and returns the rest of the work, to be done without the lock. */

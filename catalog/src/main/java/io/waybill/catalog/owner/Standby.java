@@ -6,8 +6,8 @@ import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Head;
-import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
@@ -81,8 +81,9 @@ public final class Standby {
         try {
             var _ = memory.run(() -> {
                 TableState table = lane.committed();
-                if (table != null && table.list(ListKind.SNAPSHOTS).size() <= MAX_SNAPSHOTS) {
-                    table.readHistory();
+                Draft next = table == null ? null : lane.draftOn(table);
+                if (table != null && next != null && next.snapshotsInFile() <= MAX_SNAPSHOTS) {
+                    next.readAheadInto(table);
                 }
                 return true;
             });

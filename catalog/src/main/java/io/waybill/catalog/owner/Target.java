@@ -9,6 +9,7 @@ import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.Homes;
+import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Uuids;
@@ -28,6 +29,7 @@ import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -89,6 +91,13 @@ final class Target {
 
     boolean creates() {
         return change.naming() != TableChange.Naming.KEEP && change.naming() != TableChange.Naming.RELEASE;
+    }
+
+    /** A table that is unregistered leaves with a file that holds all of its history. */
+    WindowRule.Finder windows(Rows rows) {
+        return change.naming() == TableChange.Naming.RELEASE
+                ? _ -> null
+                : Inherited.windows(rows, change.name().namespace());
     }
 
     /** Whether its writer expects a UUID that the table with the name lacks. */
@@ -256,6 +265,9 @@ final class Target {
             // No condition covers these rows. If they are old, files stay or the collector abandons its rows.
             draft.collectAfter(table ->
                     Managed.in(name.namespace(), transaction.uncheckedRows()).grace(table));
+        }
+        if (creates() && namedId != null) {
+            change().requireNoLossOf(new Lineage(namedId, new Overlay(transaction.uncheckedRows(), List.of())));
         }
         change().applyTo(draft, uploads);
         if (caller.key() == null) {

@@ -1,7 +1,6 @@
 package io.waybill.catalog.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -16,6 +15,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Changed;
@@ -24,7 +24,6 @@ import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Expirer;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
-import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
@@ -42,6 +41,7 @@ import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -74,6 +74,7 @@ public final class TableReads {
     private final Turns turns;
     private final Warehouse warehouse;
     private final TableChecks checks;
+    private final Tokens tokens;
 
     public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks) {
         this.ledger = ledger;
@@ -81,6 +82,7 @@ public final class TableReads {
         this.turns = turns;
         this.warehouse = warehouse;
         this.checks = checks;
+        this.tokens = new Tokens(ledger);
     }
 
     public Reply exists(Request request) {
@@ -138,17 +140,18 @@ public final class TableReads {
 
     /** What a client that holds an earlier version needs in order to have this one. */
     public Reply changes(Request request) {
-        if (request.parameters().containsKey("newest")) {
-            return glance(request, positive(request, "newest"));
-        }
         if (request.parameters().containsKey("until")) {
             return historyUntil(request);
+        }
+        if (request.parameters().containsKey("newest")) {
+            return glance(request, positive(request, "newest"));
         }
         int maxSnapshots = positive(request, "max-snapshots");
         Long from = snapshotId(request, "from-snapshot");
         return fromNewest(request, request.flag("file"), table -> {
-            long held = versionIn(request.parameters().get("since"), table);
-            String fields = "\"token\":\"" + tokenOf(table) + "\"," + sizesField(table) + locationField(table);
+            long held = tokens.versionIn(request.parameters().get("since"), table.id());
+            String fields = "\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
+                    + fileFields(table, windows(request.table()).of(table.definition()));
             boolean defersSchemas =
                     maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();
             if (table.head().extendsVersion(held)
@@ -180,19 +183,23 @@ public final class TableReads {
             if (table == null) {
                 return null;
             }
-            long version = versionIn(request.parameters().get("until"), table);
-            if (version < 1 || version > table.head().version()) {
-                throw new Refusal(
-                        Problem.NO_SUCH_TABLE,
-                        "The table that was loaded as " + request.table() + " is no longer there");
-            }
-            return reply("", MetadataJson.until(table, version));
+            long version = tokens.until(request, table.id(), table.head());
+            return reply(
+                    "",
+                    request.parameters().containsKey("newest")
+                            ? MetadataJson.newest(table, positive(request, "newest"), version)
+                            : MetadataJson.until(table, version));
         });
     }
 
     /** For people: the end of a history, in a reply that does not grow with it. There is no token to go on from. */
     private Reply glance(Request request, int count) {
-        return fromNewest(request, false, table -> reply(sizesField(table), MetadataJson.newest(table, count)));
+        return fromNewest(
+                request,
+                false,
+                table -> reply(
+                        sizesField(table),
+                        MetadataJson.newest(table, count, table.head().version())));
     }
 
     /**
@@ -201,9 +208,9 @@ public final class TableReads {
      */
     public Reply afterAppend(Request request, ObjectNode receipt, List<TableState> made) {
         String held = request.parameters().get("held");
-        List<String> tokens = held == null ? List.of() : List.of(held.split(",", -1));
+        List<String> sent = held == null ? List.of() : List.of(held.split(",", -1));
         if (made.isEmpty()
-                || tokens.size() != made.size()
+                || sent.size() != made.size()
                 || made.stream().anyMatch(table -> table.refs().size() > MOST_REFS_IN_RECEIPT)) {
             return Reply.json(receipt);
         }
@@ -211,8 +218,9 @@ public final class TableReads {
         try {
             Streams.forEachPair(
                     made.stream(),
-                    tokens.stream(),
-                    (table, token) -> versions.addRawValue(new RawValue(briefly(table, versionIn(token, table)))));
+                    sent.stream(),
+                    (table, token) ->
+                            versions.addRawValue(new RawValue(briefly(table, tokens.versionIn(token, table.id())))));
         } catch (Superseded | NoRoom _) {
             // The append has landed, and its sender can load instead.
             return Reply.json(receipt);
@@ -221,7 +229,8 @@ public final class TableReads {
     }
 
     private String briefly(TableState table, long held) {
-        return "{\"token\":\"" + tokenOf(table) + "\"," + sizesField(table) + locationField(table)
+        return "{\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
+                + fileFields(table, null)
                 + "\"full\":true,\"deferred\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",\"metadata\":"
                 + new String(Segment.join(MetadataJson.headSince(table, held)).bytes(), UTF_8) + "}";
     }
@@ -296,7 +305,7 @@ public final class TableReads {
         List<FormerName> losses = FormerName.of(ledger.rows(), name);
         long tableId = resolve(name);
         checks.beforeLoad(name, tableId);
-        TableState table = withFile ? pipeline.loaded(tableId) : pipeline.committed(tableId);
+        TableState table = withFile ? pipeline.loaded(tableId, windows(name)) : pipeline.committed(tableId);
         if (table == null) {
             throw Names.noSuchTable(name);
         }
@@ -318,7 +327,7 @@ public final class TableReads {
     }
 
     private static Reply show(TableState table, boolean refsOnly, String fields, String tag) {
-        List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.whole(table);
+        List<Segment> metadata = refsOnly ? MetadataJson.refsOnly(table) : MetadataJson.standard(table);
         return new Reply(
                 200, Map.of("ETag", tag), MetadataJson.gzipInside(fields + locationField(table), metadata), true);
     }
@@ -328,7 +337,7 @@ public final class TableReads {
     }
 
     /** A parameter that sets a limit, which is none if it is absent. */
-    private static int positive(Request request, String name) {
+    static int positive(Request request, String name) {
         String text = request.parameters().get(name);
         Integer number = text == null ? Integer.valueOf(Integer.MAX_VALUE) : Ints.tryParse(text);
         if (number == null || number < 1) {
@@ -353,6 +362,25 @@ public final class TableReads {
                         ",", "\"sizes\":{\"schemas\":" + table.definition().schemaCount() + ",", "},"));
     }
 
+    private WindowRule.Finder windows(TableIdentifier name) {
+        return Inherited.windows(ledger.rows(), name.namespace());
+    }
+
+    /**
+     * A window's file goes by a name of its own, since a client that took it for the whole version would clean up by it.
+     *
+     * @param due the rule that the table's next file will have, if that is known
+     */
+    private static String fileFields(TableState table, @Nullable WindowRule due) {
+        Head head = table.head();
+        WindowRule rule = due != null ? due : head.windowRule();
+        if (rule == null) {
+            return locationField(table);
+        }
+        return "\"window\":" + rule.size() + "," + HistoryReads.expiredField(head)
+                + (head.file() == null ? "" : "\"window-location\":" + MetadataJson.quote(head.file()) + ",");
+    }
+
     private static String locationField(TableState table) {
         String file = table.head().file();
         return file == null ? "" : "\"metadata-location\":" + MetadataJson.quote(file) + ",";
@@ -362,22 +390,5 @@ public final class TableReads {
     private static String tagOf(TableState table, boolean refsOnly, boolean managed) {
         return "\"" + table.id() + "-" + table.head().version() + "-"
                 + table.head().stamp() + (managed ? "-managed" : "") + (refsOnly ? "-refs\"" : "\"");
-    }
-
-    private String tokenOf(TableState table) {
-        return lineageOf(table) + table.head().version();
-    }
-
-    /** The version in a token, or 0 if the token is not from this table's history. */
-    private long versionIn(@Nullable String token, TableState table) {
-        String lineage = lineageOf(table);
-        return token == null || !token.startsWith(lineage)
-                ? 0
-                : requireNonNullElse(Longs.tryParse(token.substring(lineage.length())), 0L);
-    }
-
-    /** A restore from a backup uses version numbers again, so it starts a new history. */
-    private String lineageOf(TableState table) {
-        return table.id() + "-" + ledger.restoredAtMillis() + "-";
     }
 }

@@ -346,7 +346,8 @@ public final class TableWrites {
                         caller.rebase(), caller.principal().name(), Inherited.current(ledger, name.namespace())::get);
         Sender sender = new Sender(
                 request.parameters().getOrDefault("library", ""),
-                request.caller().key() != null);
+                request.caller().key() != null,
+                request.flag("sees-all-history"));
         StandardCommit change =
                 new StandardCommit(update, aged ? null : SentChecks.in(json), consent, needsFile, sender, snapshots);
         return new TableChange(name, change.createsTable() ? Naming.ASSERT_CREATE : Naming.KEEP, change);

@@ -68,6 +68,7 @@ public final class IcebergApi {
             route("DELETE " + TABLE, Operation.DROP_TABLE),
             route("POST " + TABLE + "/append", Operation.APPEND),
             route("GET " + TABLE + "/changes", Operation.LOAD_CHANGES),
+            route("GET " + TABLE + "/history", Operation.LOAD_HISTORY),
             route("POST " + TABLE + "/unregister", Operation.UNREGISTER_TABLE),
             route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
             route("POST " + TABLE + "/accept", Operation.ACCEPT_TABLE),

@@ -59,7 +59,8 @@ final class Needs {
             case LOOK_UP_KEY -> List.of();
             case LIST_NAMESPACES -> List.of(need(NONE, parent()));
             case LOAD_NAMESPACE, NAMESPACE_EXISTS, LIST_TABLES, LIST_VIEWS -> List.of(need(NONE, path));
-            case LOAD_TABLE, LOAD_CHANGES, TABLE_EXISTS, LOAD_VIEW, VIEW_EXISTS -> List.of(need(READ, path));
+            case LOAD_TABLE, LOAD_CHANGES, LOAD_HISTORY, TABLE_EXISTS, LOAD_VIEW, VIEW_EXISTS ->
+                List.of(need(READ, path));
             case COMMIT_TABLE, APPEND, REPLACE_VIEW -> List.of(need(WRITE, path));
             case CREATE_TABLE, CREATE_VIEW -> List.of(need(WRITE, NamedScopes.tableIn(levels, body)));
             case COMMIT_TRANSACTION, APPEND_TRANSACTION ->

@@ -125,7 +125,7 @@ record Policy(RuleBook rules, Service catalog) implements Service {
     /** Engines first load {@code db.t.snapshots} as a table or view of its own, and turn to {@code db.t} only on a 404. */
     private static void requireNoPartOfTable(Request request, List<Grant> needs, Rules current) {
         Problem absent = switch (request.operation()) {
-            case LOAD_TABLE, LOAD_CHANGES, TABLE_EXISTS -> Problem.NO_SUCH_TABLE;
+            case LOAD_TABLE, LOAD_CHANGES, LOAD_HISTORY, TABLE_EXISTS -> Problem.NO_SUCH_TABLE;
             case LOAD_VIEW, VIEW_EXISTS -> Problem.NO_SUCH_VIEW;
             default -> null;
         };

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
@@ -133,10 +132,7 @@ public final class Expiry implements Change {
             if (checkpoint.atMillis() <= since || checkpoint.isSparks()) {
                 continue;
             }
-            Lineage.Landed last = table.landed(checkpoint.snapshotId());
-            boolean discarded = last == null || !table.isAncestor(last, draft.headOf(checkpoint.branch()));
-            Stream.of(last, discarded ? SinkCheckpoints.beforeRollback(table, checkpoint, since) : null)
-                    .filter(sought -> sought != null && sought.retained())
+            SinkCheckpoints.soughtBy(checkpoint, table, since)
                     .forEach(sought -> draft.refs().values().stream()
                             .filter(ref -> table.isAncestor(sought, ref.snapshotId()))
                             .forEach(ref -> held.merge(ref.snapshotId(), sought.serial(), Math::min)));

@@ -110,6 +110,11 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
     }
 
     @Override
+    public void requireNoLossOf(Lineage replaced) {
+        change.requireNoLossOf(replaced);
+    }
+
+    @Override
     public boolean needsFile() {
         return change.needsFile();
     }

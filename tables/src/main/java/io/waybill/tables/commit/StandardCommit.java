@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
+import io.waybill.tables.commit.compat.HiddenHistory;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.compat.SharedPuffinFiles;
 import io.waybill.tables.commit.compat.StalePlans;
@@ -61,6 +62,7 @@ public final class StandardCommit implements Change {
     private final DefinitionsInUse inUse;
     private final Sender sender;
     private final EagerExpiry expiry;
+    private final HiddenHistory hidden;
     private final SharedPuffinFiles puffinFiles;
     private final @Nullable Validation validation;
 
@@ -85,6 +87,7 @@ public final class StandardCommit implements Change {
         this.sender = sender;
         this.warehouse = snapshots.manifests().warehouse();
         this.parents = snapshots.manifests().parents();
+        this.hidden = new HiddenHistory(updates, sender, warehouse);
         this.inUse = new DefinitionsInUse(updates, snapshots.manifests());
         this.puffinFiles = new SharedPuffinFiles(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
@@ -193,6 +196,7 @@ public final class StandardCommit implements Change {
             inUse.prepare(likelyBase);
             puffinFiles.prepare(likelyBase);
             gained.read(likelyBase);
+            hidden.requireSafeRefs(likelyBase);
         });
     }
 
@@ -236,9 +240,11 @@ public final class StandardCommit implements Change {
         gained.note(draft);
         Definition before = draft.isNew() ? null : draft.definition();
         StalePlans.refuse(draft, updates, requirements, expiry);
+        hidden.requireSafeRefs(draft);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
         List<MetadataUpdate> safe = puffinFiles.safeUpdates(draft);
         Updates applier = new Updates(draft, safe, warehouse);
+        hidden.requireInformedCleanUp(draft, expiry);
         Territory territory = own == null ? null : own.get();
         if (territory != null) {
             Updates.statisticsFiles(updates).forEach(territory::require);

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Rows;
@@ -26,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpecParser;
@@ -67,6 +69,7 @@ public final class Definition {
     private final TableMetadata metadata;
     private final List<Segment> fields = new ArrayList<>();
     private final List<Segment> briefFields;
+    private final Supplier<List<Segment>> windowFields = Suppliers.memoize(this::renderWindowFields);
     private final long weight;
     private final String metadataDirectory;
     private final Territory territory;
@@ -158,6 +161,8 @@ public final class Definition {
                             .formatted(MAX_SCHEMAS_BYTES >> 20));
         }
         ObjectNode settings = (ObjectNode) JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
+        WindowProperties.removeFrom(
+                settings, before == null ? null : before.metadata.properties().get(TableProperties.GC_ENABLED));
         String json = settings.remove(OTHER_FIELDS).toString();
         rows.put(RowKind.DEFINITION.of(tableId).pack(), json.getBytes(UTF_8));
         return new Definition(json, schemas);
@@ -255,6 +260,11 @@ public final class Definition {
         return briefFields;
     }
 
+    /** The {@link #fields()} with the {@link WindowProperties}. */
+    List<Segment> windowFields() {
+        return windowFields.get();
+    }
+
     public boolean hasManySchemas() {
         return briefFields.size() < fields.size();
     }
@@ -265,6 +275,15 @@ public final class Definition {
 
     long weight() {
         return weight;
+    }
+
+    private List<Segment> renderWindowFields() {
+        Reservation.takeToParse(settings);
+        String json = JsonUtil.parse("{" + settings + "}", node -> WindowProperties.addTo((ObjectNode) node))
+                .toString();
+        List<Segment> all = new ArrayList<>(fields);
+        all.set(0, Segment.compressed(json.substring(1, json.length() - 1).getBytes(UTF_8)));
+        return all;
     }
 
     private TableMetadata parse(String schemaList) {

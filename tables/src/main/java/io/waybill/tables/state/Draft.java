@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Draft {
     /** A node's clock that is further ahead of the ledger's time is taken for wrong. */
-    private static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
+    static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
 
     /** Iceberg's readers reject a table whose {@code last-updated-ms} is over a minute before an entry of its logs. */
     private static final long MAX_LOG_LEAD_MILLIS = 59_000;
@@ -63,6 +64,7 @@ public final class Draft {
     private final Lineage lineage;
     private final Map<String, SnapshotRef> baseRefs;
     private final Refs refs;
+    private final DraftWindow window;
     private final Set<String> touchedRefs = new LinkedHashSet<>();
 
     /** By the id of each snapshot that it adds: the time for the snapshot log. */
@@ -107,6 +109,8 @@ public final class Draft {
         this.timeMillis = nowMillis;
         this.baseRefs = table == null ? Map.of() : table.refs();
         this.refs = new Refs(baseRefs);
+        this.window =
+                new DraftWindow(this, table == null ? null : table.excerpt().get());
         if (table != null) {
             this.definition = table.definition();
         }
@@ -163,6 +167,15 @@ public final class Draft {
     /** The time that readers are shown for this version. */
     public long timeMillis() {
         return timeMillis;
+    }
+
+    /** Without this, it keeps the rule that its base has. */
+    public void findWindowBy(WindowRule.Finder rules) {
+        window.findRuleBy(rules);
+    }
+
+    public boolean hasWindow() {
+        return window.rule() != null;
     }
 
     /** Notes that a snapshot goes on a newer parent than its writer saw. */
@@ -234,8 +247,28 @@ public final class Draft {
         return lists.get(kind);
     }
 
+    /** A window is taken to fit, since it is not chosen until the draft is finished. */
     public boolean fitsInFile() {
-        return FileLimit.fits(definition(), this::list);
+        return hasWindow() || FileLimit.fits(definition(), this::list);
+    }
+
+    /** About how many snapshots its metadata file would hold. */
+    public int snapshotsInFile() {
+        WindowRule rule = window.rule();
+        Excerpt last = window.known();
+        int all = list(ListKind.SNAPSHOTS).size();
+        return rule == null ? all : Math.min(all, Math.max(rule.size(), last == null ? 0 : last.snapshots()));
+    }
+
+    /** Brings into a version's memory what its successor's metadata file is likely to hold. The draft is then of no use. */
+    public void readAheadInto(TableState table) {
+        Invariant.check(table.head().isSameVersion(base) && added.isEmpty(), "Only an untouched draft reads ahead");
+        WindowRule rule = window.rule();
+        if (rule == null) {
+            table.readHistory();
+        } else {
+            table.excerpt().set(window.choose(rule, base.version(), base.gappedAt()));
+        }
     }
 
     public Receipt receipt() {
@@ -298,6 +331,9 @@ public final class Draft {
                 logMain(from);
             }
             mainMoved = true;
+        }
+        if (ref.isBranch() && !added.containsKey(ref.snapshotId())) {
+            window.noteBranchMovedBack();
         }
         touchedRefs.add(name);
         refs.set(name, ref);
@@ -418,7 +454,13 @@ public final class Draft {
                     .forEach(entry -> MetadataFiles.rememberUnlogged(rows, tableId, entry.field("metadata-file")));
             trimMetadataLog(0);
         }
-        boolean fits = (withFile || MetadataFiles.areWantedForEveryVersion(definition())) && fitsInFile();
+        long gappedAt = lists.gapped() ? version : base.gappedAt();
+        boolean wantsFile = withFile || MetadataFiles.areWantedForEveryVersion(definition());
+        // An adopted file is whole, so the window begins with the next version.
+        WindowRule rule = adoptedFile == null ? window.rule() : null;
+        Excerpt excerpt = rule != null && wantsFile ? window.choose(rule, version, gappedAt) : null;
+        boolean fits =
+                wantsFile && FileLimit.fits(definition(), excerpt == null ? this::list : excerpt.over(this::list));
         // A change that adds no snapshot lands without its file, since it may be the one that shortens the history.
         if (withFile && !fits && (!changed || lastAdded != null)) {
             throw FileLimit.exceeded();
@@ -429,7 +471,7 @@ public final class Draft {
                 version,
                 stamp,
                 definedAt,
-                lists.gapped() ? version : base.gappedAt(),
+                gappedAt,
                 lastSequenceNumber,
                 nextRowId,
                 snapshotsAdded,
@@ -438,13 +480,20 @@ public final class Draft {
                 file,
                 file != null ? nowMillis : base.filedAtMillis(),
                 lists.firstOrdinals(),
-                lists.sizes());
+                lists.sizes(),
+                excerpt != null ? excerpt.window() : rule == null ? null : window.carried(rule));
         VersionInvariants.checkCounters(base, head);
         VersionInvariants.checkRefs(refs, expired);
         rows.put(Head.key(tableId), head.row());
         FormerHeads.note(this, baseRefs, touchedRefs);
         refs.compact();
-        TableState table = new TableState(tableId, head, definition(), refs, lists.finish());
+        TableState table = new TableState(
+                tableId,
+                head,
+                definition(),
+                refs,
+                lists.finish(),
+                new AtomicReference<>(rule == null ? null : window.known()));
         if (adoptedFile == null && newFile != null) {
             uploads.putShared(newFile, () -> MetadataJson.file(table));
         }

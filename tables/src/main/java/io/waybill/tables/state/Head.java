@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param file this version's metadata file, if it has one
  * @param filedAtMillis when a version last had one
  * @param firstOrdinals where each {@link ListKind} starts, and {@code sizes} how many entries it has
+ * @param window null if its metadata file holds all of its history
  */
 public record Head(
         long version,
@@ -37,10 +38,12 @@ public record Head(
         @Nullable String file,
         long filedAtMillis,
         long[] firstOrdinals,
-        long[] sizes) {
+        long[] sizes,
+        @Nullable Window window) {
 
     /** Before a table's first version. */
-    public static final Head NONE = new Head(0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, perList(() -> 0), perList(() -> 0));
+    public static final Head NONE =
+            new Head(0, 0, 0, 0, 0, 0, 0, 0, 0, null, 0, perList(() -> 0), perList(() -> 0), null);
 
     private static final int FORMAT = 1;
 
@@ -68,7 +71,8 @@ public record Head(
                 in.flag() ? in.text() : null,
                 in.number(),
                 perList(in::number),
-                perList(in::number));
+                perList(in::number),
+                in.hasMore() ? Window.read(in) : null);
     }
 
     static byte[] key(long tableId) {
@@ -90,6 +94,10 @@ public record Head(
         return version == 0
                 ? new Condition.Absent(key(tableId))
                 : new Condition.StartsWith(key(tableId), identity().pack());
+    }
+
+    public @Nullable WindowRule windowRule() {
+        return window == null ? null : window.rule();
     }
 
     public boolean isSameVersion(Head other) {
@@ -117,6 +125,9 @@ public record Head(
         out.number(filedAtMillis);
         Arrays.stream(firstOrdinals).forEach(out::number);
         Arrays.stream(sizes).forEach(out::number);
+        if (window != null) {
+            window.write(out);
+        }
         return out.pack();
     }
 

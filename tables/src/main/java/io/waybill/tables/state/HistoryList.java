@@ -54,6 +54,13 @@ public final class HistoryList {
         return unread.size() == 0 ? EMPTY : new HistoryList(unread, List.of(), 0, List.of(), unread.size());
     }
 
+    /** A list without a tail, which another can be put {@link #after}. */
+    static HistoryList sealed(Stream<Entry> entries) {
+        Chunk.Cutter cutter = new Chunk.Cutter();
+        entries.forEach(cutter::add);
+        return EMPTY.keep(cutter.finish(), _ -> true);
+    }
+
     public int size() {
         return size;
     }
@@ -74,6 +81,48 @@ public final class HistoryList {
 
     boolean isInMemory() {
         return unread == null || unread.isRead();
+    }
+
+    /** How many of its entries are in the rows alone. */
+    int unreadSize() {
+        return unread == null ? 0 : unread.unreadSize();
+    }
+
+    /** The same list, read. */
+    HistoryList inMemory() {
+        if (unread == null) {
+            return this;
+        }
+        List<Chunk> all = allChunks();
+        return new HistoryList(null, all, Chunk.weigh(all), tail, size);
+    }
+
+    /** Throws {@link Superseded} if {@link #streamFrom} may have passed over an entry that a version has. */
+    void requireIntact(long version) {
+        if (unread != null) {
+            unread.requireIntact(version);
+        }
+    }
+
+    /** With a {@link #sealed} list in front of it. */
+    HistoryList after(HistoryList front) {
+        if (front.size == 0) {
+            return this;
+        }
+        List<Chunk> all =
+                Stream.concat(front.chunks.stream(), allChunks().stream()).toList();
+        return new HistoryList(null, all, Chunk.weigh(all), tail, front.size + size);
+    }
+
+    LongStream snapshotIds() {
+        return LongStream.concat(
+                allChunks().stream().flatMapToLong(chunk -> Arrays.stream(chunk.snapshotIds())),
+                tail.stream().mapToLong(Entry::snapshotId));
+    }
+
+    /** Where the newest so many entries start, or 0 if it is empty. */
+    long ordinalOfNewest(int count) {
+        return ordinals().skip(Math.max(size - count, 0)).findFirst().orElse(0);
     }
 
     long firstOrdinalOr(long fallback) {
@@ -106,8 +155,7 @@ public final class HistoryList {
             return this;
         }
         if (unread != null && unread.isRead()) {
-            List<Chunk> all = allChunks();
-            return new HistoryList(null, all, Chunk.weigh(all), tail, size).plus(entries);
+            return inMemory().plus(entries);
         }
         List<Entry> open = new ArrayList<>(tail.size() + entries.size());
         open.addAll(tail);
@@ -141,14 +189,14 @@ public final class HistoryList {
         return ordinals().limit(Math.max(count, 0)).boxed().toList();
     }
 
-    HistoryList newest(int count) {
+    HistoryList newest(int count, long version) {
         if (count >= size) {
             return this;
         }
         if (unread != null && !unread.isRead()) {
-            return newestOfUnread(count, unread);
+            return newestOfUnread(count, unread, version);
         }
-        return from(ordinals().skip(Math.max(size - count, 0)).findFirst().orElse(Long.MAX_VALUE));
+        return from(ordinalOfNewest(count), version);
     }
 
     /**
@@ -169,12 +217,17 @@ public final class HistoryList {
                 : new HistoryList(older, newer.chunks, newer.chunkWeight, newer.tail, older.size() + newer.size);
     }
 
-    /** Only the entries from an ordinal on. */
-    HistoryList from(long first) {
+    /** The entries from an ordinal on, of the version that has this list. */
+    List<Entry> entriesFrom(long first, long version) {
+        return (unread == null || first >= unread.end() ? streamFrom(first) : from(first, version).stream()).toList();
+    }
+
+    /** The same as a list. */
+    HistoryList from(long first, long version) {
         if (first <= firstOrdinalOr(first)) {
             return this;
         }
-        List<Chunk> older = unread == null ? List.of() : unread.chunksFrom(first);
+        List<Chunk> older = unread == null ? List.of() : unread.chunksFrom(first, version);
         return keep(
                 Iterables.filter(Iterables.concat(older, chunks), chunk -> chunk.last() >= first),
                 ordinal -> ordinal >= first);
@@ -200,8 +253,12 @@ public final class HistoryList {
                 .filter(chunk -> Arrays.stream(chunk.snapshotIds()).anyMatch(snapshotIds::contains))
                 .forEach(chunk -> chunk.entries().stream().filter(wanted).forEach(found::add));
         search.accept(chunks);
-        if (unread != null && found.size() < snapshotIds.size()) {
+        if (unread != null && unread.isRead()) {
             search.accept(unread.chunks());
+        } else if (unread != null && found.size() < snapshotIds.size()) {
+            Set<Long> missing = new HashSet<>(snapshotIds);
+            found.forEach(entry -> missing.remove(entry.snapshotId()));
+            missing.stream().map(unread::name).forEach(found::add);
         }
         return EMPTY.plus(List.copyOf(found));
     }
@@ -232,14 +289,14 @@ public final class HistoryList {
     }
 
     /** Rows cannot be read backwards, so this starts ever further back until it has enough. */
-    private HistoryList newestOfUnread(int count, UnreadHistory unread) {
+    private HistoryList newestOfUnread(int count, UnreadHistory unread, long version) {
         long last = Entry.versionOf(unread.end());
         Reservation.take(BYTES_PER_ORDINAL * count);
         for (long versions = count; ; versions *= 4) {
             Queue<Long> found = EvictingQueue.create(count);
             streamFrom(Entry.firstOrdinalOf(Math.max(0, last - versions))).forEach(entry -> found.add(entry.ordinal()));
             if (found.size() == count) {
-                return from(found.element());
+                return from(found.element(), version);
             }
             if (versions >= last) {
                 throw new Superseded();

@@ -33,9 +33,16 @@ public final class MetadataJson {
         return render(table, table::list);
     }
 
-    /** With only the snapshots that refs point to. */
+    /** As stock clients and metadata files have it: whole, or its window. */
+    public static List<Segment> standard(TableState table) {
+        return table.head().window() == null ? whole(table) : render(table, standardFields(table), table.shown());
+    }
+
+    /** The same with only the snapshots that refs point to. */
     public static List<Segment> refsOnly(TableState table) {
-        return render(table, kind -> kind == ListKind.SNAPSHOTS ? named(table) : table.list(kind));
+        Function<ListKind, HistoryList> shown = table.shown();
+        return render(
+                table, standardFields(table), kind -> kind == ListKind.SNAPSHOTS ? named(table) : shown.apply(kind));
     }
 
     /** With a {@linkplain Definition#briefFields brief} definition, and no lists but the snapshots from an ordinal on. */
@@ -43,7 +50,9 @@ public final class MetadataJson {
         return render(
                 table,
                 table.definition().briefFields(),
-                kind -> kind == ListKind.SNAPSHOTS ? table.list(kind).from(firstSnapshot) : HistoryList.EMPTY);
+                kind -> kind == ListKind.SNAPSHOTS
+                        ? table.list(kind).from(firstSnapshot, table.head().version())
+                        : HistoryList.EMPTY);
     }
 
     /** With no lists, and with the brief definition only if it has changed since a version. */
@@ -68,9 +77,12 @@ public final class MetadataJson {
                 .collect(Collectors.joining(",", "[", "]"));
     }
 
-    /** With only the last entries of each list. */
-    public static List<Segment> newest(TableState table, int count) {
-        return render(table, kind -> table.list(kind).newest(count));
+    /** With only the last entries of each list, less those that came after a version. */
+    public static List<Segment> newest(TableState table, int count, long version) {
+        long end = Entry.firstOrdinalOf(version + 1);
+        return render(
+                table,
+                kind -> table.list(kind).newest(count, table.head().version()).before(end));
     }
 
     /** What was added after a version that this one {@linkplain Head#extendsVersion extends}. */
@@ -79,12 +91,12 @@ public final class MetadataJson {
         return render(
                 table,
                 table.head().definedAt() > version ? table.definition().fields() : List.of(),
-                kind -> table.list(kind).from(first));
+                kind -> table.list(kind).from(first, table.head().version()));
     }
 
     /** The content of the version's metadata file. */
     public static Content file(TableState table) {
-        return table.definition().compressesFiles() ? Segment.gzip(whole(table)) : Segment.join(whole(table));
+        return table.definition().compressesFiles() ? Segment.gzip(standard(table)) : Segment.join(standard(table));
     }
 
     /** An object with some fields of its own, ending in a comma if there are any, and then the metadata. */
@@ -98,6 +110,12 @@ public final class MetadataJson {
 
     public static String quote(String text) {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+
+    private static List<Segment> standardFields(TableState table) {
+        return table.head().window() == null
+                ? table.definition().fields()
+                : table.definition().windowFields();
     }
 
     private static HistoryList named(TableState table) {

@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import com.google.common.collect.Iterables;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -104,7 +105,7 @@ public final class Overlay {
         own.byKey.put(new Key(true, key), new Edit.Note(key, value));
     }
 
-    /** The keys in a range that are committed, and those that the undecided commits put. Deletions are not heeded. */
+    /** The keys in a range that are committed, and those that this commit or an undecided one puts. Deletions are not heeded. */
     void forEachKeyEverPut(Packer prefix, Consumer<byte[]> visitor) {
         byte[] from = prefix.pack();
         byte[] to = prefix.packEnd();
@@ -112,7 +113,7 @@ public final class Overlay {
             visitor.accept(key);
             return true;
         });
-        for (Edits edits : undecided) {
+        for (Edits edits : Iterables.concat(undecided, List.of(own))) {
             for (Edit edit : edits.all()) {
                 if (edit instanceof Edit.Put put
                         && Arrays.compareUnsigned(from, put.key()) <= 0

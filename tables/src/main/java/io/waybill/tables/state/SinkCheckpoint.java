@@ -3,8 +3,11 @@ package io.waybill.tables.state;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,20 @@ public record SinkCheckpoint(
         return checkpoints;
     }
 
+    /** The same, with the commits that are not yet decided. */
+    static List<SinkCheckpoint> all(Lineage table) {
+        Packer streams = RowKind.STREAM.of(table.tableId());
+        int start = streams.pack().length;
+        Set<SinkCheckpoint> checkpoints = new LinkedHashSet<>();
+        table.rows().forEachKeyEverPut(streams, key -> {
+            byte[] row = table.rows().get(key);
+            if (row != null) {
+                checkpoints.add(read(new Unpacker(ByteBuffer.wrap(key, start, key.length - start)).text(), row));
+            }
+        });
+        return List.copyOf(checkpoints);
+    }
+
     /** The stream's last commit to any branch. */
     public static @Nullable SinkCheckpoint last(Lineage table, String stream) {
         byte[] row = table.rows().get(key(table, stream).pack());
@@ -56,6 +73,16 @@ public record SinkCheckpoint(
 
     public boolean isFlinks() {
         return stream.startsWith("flink");
+    }
+
+    /** Flink commits the end of a bounded input under the highest number. */
+    boolean isFinal() {
+        return position.endsWith("checkpoint " + Long.MAX_VALUE);
+    }
+
+    /** What a Flink sink has in common with the jobs that it was restored from, each of which had another id. */
+    String role() {
+        return isFlinks() ? stream.replaceFirst(" [^/]*/", " ") + " " + branch : stream + " " + branch;
     }
 
     public boolean isKafkas() {

@@ -12,14 +12,32 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
 import org.jspecify.annotations.Nullable;
 
-/** One version of a table. Versions share all the history that they have in common. */
+/**
+ * One version of a table. Versions share all the history that they have in common.
+ *
+ * @param lists whole, whatever the window
+ * @param excerpt what its window shows once that is in memory, and until then an earlier version's to make that from
+ */
 public record TableState(
-        long id, Head head, Definition definition, Map<String, SnapshotRef> refs, Map<ListKind, HistoryList> lists) {
+        long id,
+        Head head,
+        Definition definition,
+        Map<String, SnapshotRef> refs,
+        Map<ListKind, HistoryList> lists,
+        AtomicReference<@Nullable Excerpt> excerpt) {
+    /** A guess, until an entry is read. */
+    private static final long BYTES_PER_UNREAD_ENTRY = 120;
+
+    /** How many entries of a whole list a table with a window keeps in memory. */
+    private static final int MAX_BEHIND_WINDOW = 4096;
 
     /** A table that comes back to a node is not held up while it catches up on more than this. */
     private static final int MAX_VERSIONS_BEHIND = 1000;
@@ -43,22 +61,75 @@ public record TableState(
 
     /** Brings all of its history into memory, or throws {@link Superseded}. Refuses if no metadata file can hold it. */
     public void readHistory() {
-        if (!fitsInFile()) {
+        if (!FileLimit.fits(definition, this::list)) {
             throw FileLimit.exceeded();
         }
     }
 
-    public boolean fitsInFile() {
-        return FileLimit.fits(definition, this::list);
+    /** The lists as its metadata file has them. */
+    Function<ListKind, HistoryList> shown() {
+        Window window = head.window();
+        if (window == null) {
+            return this::list;
+        }
+        Excerpt own = excerpt.get();
+        if (own == null || !own.isOf(head)) {
+            Excerpt.Source source = new Excerpt.Source(head.version(), head.gappedAt(), this::list, namedIds(), own);
+            own = new Excerpt(
+                    source,
+                    window,
+                    source.from(ListKind.SNAPSHOTS, window.first()).inMemory());
+            excerpt.set(own);
+        }
+        return own.over(this::list);
+    }
+
+    /** Whether it holds much history in memory that its window has no use for. */
+    public boolean hasHistoryToShed() {
+        return head.window() != null && Stream.of(ListKind.values()).anyMatch(this::isLong);
+    }
+
+    /**
+     * The same version, with its long lists left to the rows again.
+     *
+     * @param committed that of this version or of one that it was built on
+     */
+    public TableState shed(Ledger ledger, Head committed, Runnable onGrowth) {
+        Map<ListKind, HistoryList> lighter = new EnumMap<>(lists);
+        long end = Entry.firstOrdinalOf(committed.version() + 1);
+        for (ListKind kind : ListKind.values()) {
+            if (isLong(kind)
+                    && head.extendsVersion(committed.version())
+                    && head.firstOrdinals()[kind.ordinal()] == committed.firstOrdinals()[kind.ordinal()]) {
+                List<Entry> named = list(kind).named(kind == ListKind.SNAPSHOTS ? namedIds() : Set.of()).stream()
+                        .filter(entry -> entry.ordinal() < end)
+                        .toList();
+                lighter.put(
+                        kind,
+                        HistoryList.of(new UnreadHistory(ledger, id, committed, kind, named, onGrowth))
+                                .plus(list(kind).entriesFrom(end, head.version())));
+            }
+        }
+        return new TableState(id, head, definition, refs, lighter, excerpt);
+    }
+
+    private boolean isLong(ListKind kind) {
+        return kind != ListKind.METADATA_LOG && list(kind).size() - list(kind).unreadSize() > MAX_BEHIND_WINDOW;
     }
 
     public HistoryList list(ListKind kind) {
         return requireNonNull(lists.get(kind));
     }
 
-    /** Roughly the heap that it takes. */
+    /** Roughly the heap that it takes, or will take once a stock client has loaded it. */
     public long weight() {
+        Excerpt last = excerpt.get();
+        long unread = head.window() != null
+                ? 0
+                : lists.values().stream().mapToLong(HistoryList::unreadSize).sum();
         return definition.weight()
+                + (last == null ? 0 : last.weight())
+                + BYTES_PER_UNREAD_ENTRY * unread
                 + 200L * refs.size()
                 + lists.values().stream().mapToLong(HistoryList::weight).sum();
     }
@@ -75,7 +146,7 @@ public record TableState(
         return idsOf(refs);
     }
 
-    private static Set<Long> idsOf(Map<String, SnapshotRef> refs) {
+    static Set<Long> idsOf(Map<String, SnapshotRef> refs) {
         return refs.values().stream().map(SnapshotRef::snapshotId).collect(Collectors.toSet());
     }
 
@@ -100,7 +171,8 @@ public record TableState(
                 HistoryList extended = extended(kind);
                 lists.put(kind, extended != null ? extended : unread(kind, refs));
             }
-            return new TableState(id, head, definition, refs, lists);
+            Excerpt last = known == null || head.window() == null ? null : known.excerpt.get();
+            return new TableState(id, head, definition, refs, lists, new AtomicReference<>(last));
         }
 
         /** The known version's list brought up to date, or null if that would be more work than it saves. */
@@ -117,7 +189,7 @@ public record TableState(
             List<Entry> added = new ArrayList<>();
             long next = Math.max(first, Entry.firstOrdinalOf(known.head.version() + 1));
             kind.scan(rows, id, next, Long.MAX_VALUE, added::add);
-            return before.from(first).plus(added);
+            return before.from(first, head.version()).plus(added);
         }
 
         private HistoryList unread(ListKind kind, Map<String, SnapshotRef> refs) {

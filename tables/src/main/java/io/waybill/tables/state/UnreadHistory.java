@@ -6,6 +6,8 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.CriticalSection;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -19,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * some gets a new one, which holds in memory what stays before the last of them.
  */
 final class UnreadHistory {
-    /** A guess, until it is read. */
-    private static final long BYTES_PER_ENTRY = 120;
-
     /** A page then fits in one stored block, and so is not compressed. */
     private static final int PAGE_BYTES = 48 << 10;
 
@@ -33,7 +32,7 @@ final class UnreadHistory {
     private final Head head;
     private final ListKind kind;
     private final Runnable onRead;
-    private final List<Entry> named;
+    private final Map<Long, Entry> named = new ConcurrentHashMap<>();
     private final List<Chunk> front;
     private final long firstStored;
     private final int stored;
@@ -67,7 +66,7 @@ final class UnreadHistory {
         this.head = head;
         this.kind = kind;
         this.onRead = onRead;
-        this.named = named;
+        named.forEach(entry -> this.named.put(entry.snapshotId(), entry));
     }
 
     long first() {
@@ -79,11 +78,26 @@ final class UnreadHistory {
     }
 
     List<Entry> named() {
-        return named;
+        return List.copyOf(named.values());
+    }
+
+    /** Looks up a snapshot to which a ref has been set since the table was read. */
+    Entry name(long snapshotId) {
+        Entry entry = new Lineage(tableId, new Overlay(ledger.rows(), List.of())).entry(snapshotId);
+        if (entry == null) {
+            throw new Superseded();
+        }
+        named.put(snapshotId, entry);
+        return entry;
+    }
+
+    /** How many of its entries are in the rows alone. */
+    int unreadSize() {
+        return isRead() ? 0 : stored;
     }
 
     long weight() {
-        return Entry.weigh(named) + (isRead() ? readWeight : Chunk.weigh(front) + BYTES_PER_ENTRY * stored);
+        return Entry.weigh(named()) + (isRead() ? readWeight : Chunk.weigh(front));
     }
 
     boolean isRead() {
@@ -136,8 +150,9 @@ final class UnreadHistory {
         long next = Math.clamp(last + 1, firstStored, end());
         kind.scan(ledger.rows(), tableId, firstStored, next, filter.andThen(_ -> left[0]--));
         List<Entry> rest = page(next);
-        List<Entry> stillNamed =
-                named.stream().filter(entry -> test.test(entry.ordinal())).toList();
+        List<Entry> stillNamed = named.values().stream()
+                .filter(entry -> test.test(entry.ordinal()))
+                .toList();
         return new UnreadHistory(
                 ledger,
                 tableId,
@@ -150,21 +165,43 @@ final class UnreadHistory {
                 left[0]);
     }
 
-    /** Chunks that hold at least the entries from an ordinal on. A client that is a little behind costs a few rows. */
-    List<Chunk> chunksFrom(long ordinal) {
+    /**
+     * Chunks that hold at least the entries from an ordinal on. A client that is a little behind costs a few rows.
+     *
+     * @param version one that has this history. What it and those before it have removed is accounted for
+     */
+    List<Chunk> chunksFrom(long ordinal, long version) {
         if (ordinal >= end()) {
             return List.of();
         }
-        List<Chunk> some = isRead() || ordinal < firstStored
-                ? null
-                : ledger.<@Nullable List<Chunk>>read(rows -> isIntactFrom(rows, ordinal) ? scan(rows, ordinal) : null);
-        return some != null ? some : chunks();
+        if (isRead()) {
+            return chunks();
+        }
+        long from = Math.max(ordinal, firstStored);
+        List<Chunk> some =
+                ledger.<@Nullable List<Chunk>>read(rows -> isIntactFrom(rows, from, version) ? scan(rows, from) : null);
+        return some != null ? Stream.concat(front.stream(), some.stream()).toList() : recount();
+    }
+
+    /** Throws {@link Superseded} if its {@link #pages} may have lacked an entry that a version has. */
+    void requireIntact(long version) {
+        if (!isRead() && !isIntactFrom(ledger.rows(), firstStored, version)) {
+            var _ = recount();
+        }
+    }
+
+    /** A later version's gap may be in another list. Only reading all of this one can tell, which a long one is not worth. */
+    private List<Chunk> recount() {
+        if (stored > MAX_READ_UNDER_LOCK) {
+            throw new Superseded();
+        }
+        return chunks();
     }
 
     /** The head alone cannot tell: the gap that it shows may be in another list. */
     private List<Chunk> readAll(Rows rows) {
         List<Chunk> all = scan(rows, firstStored);
-        if (count(all) < stored && !isIntactFrom(rows, firstStored)) {
+        if (count(all) < stored && !isIntactFrom(rows, firstStored, head.version())) {
             throw new Superseded();
         }
         return Stream.concat(front.stream(), all.stream()).toList();
@@ -178,9 +215,9 @@ final class UnreadHistory {
         return chunks.stream().mapToInt(Chunk::size).sum();
     }
 
-    private boolean isIntactFrom(Rows rows, long ordinal) {
+    private boolean isIntactFrom(Rows rows, long ordinal, long version) {
         Head now = Head.read(rows, tableId);
-        return now != null && now.extendsVersion(head.version()) && now.firstOrdinals()[kind.ordinal()] <= ordinal;
+        return now != null && now.gappedAt() <= version && now.firstOrdinals()[kind.ordinal()] <= ordinal;
     }
 
     private List<Chunk> scan(Rows rows, long from) {

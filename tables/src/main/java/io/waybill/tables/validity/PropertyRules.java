@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.state.WindowRule;
 import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.HashMap;
@@ -105,6 +106,8 @@ public final class PropertyRules {
         rules.put("waybill.managed", TRUE_OR_FALSE);
         rules.put(
                 "waybill.managed.grace-ms", wholeNumber(0, Duration.ofDays(365).toMillis()));
+        rules.put(WindowRule.SIZE, wholeNumber(0, WindowRule.MAX_SIZE));
+        rules.put(WindowRule.AGE, wholeNumber(0, WindowRule.MAX_AGE_MILLIS));
         rules.put(TableProperties.DEFAULT_NAME_MAPPING, NameMappingParser::fromJson);
         rules.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, MetricsModes::fromString);
         rules.put(TableProperties.WRITE_DISTRIBUTION_MODE, DistributionMode::fromName);

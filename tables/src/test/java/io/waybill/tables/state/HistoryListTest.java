@@ -25,7 +25,7 @@ class HistoryListTest {
             long some = random.nextLong(next + 1);
             switch (random.nextInt(30)) {
                 case 0 -> {
-                    list = list.from(some);
+                    list = list.from(some, 0);
                     model.removeIf(entry -> entry.ordinal() < some);
                 }
                 case 1, 2 -> {
@@ -57,7 +57,7 @@ class HistoryListTest {
         HistoryList list = HistoryList.EMPTY;
         for (long n = 0; n < 3L * kept; n++) {
             byte[] json = (n + shape + random.nextLong() + shape + random.nextLong()).getBytes(UTF_8);
-            list = list.plus(List.of(new Entry(n, n, json))).from(n + 1 - kept);
+            list = list.plus(List.of(new Entry(n, n, json))).from(n + 1 - kept, 0);
         }
         List<Segment> rendered = new ArrayList<>();
         list.renderTo(rendered);

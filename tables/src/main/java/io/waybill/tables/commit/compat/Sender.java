@@ -6,14 +6,20 @@ import java.util.regex.Pattern;
  * What a request shows of the library that sent it, which deletes files by rules of its own.
  *
  * @param library its {@code X-Client-Version} header
+ * @param seesAllHistory whether it says that it has planned on more than a table's window
  */
-public record Sender(String library, boolean sendsKey) {
+public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
     private static final String JAVA = "Apache Iceberg";
     private static final Pattern BEFORE_1_10 = Pattern.compile(JAVA + " (0\\.|1\\.\\d\\.|unspecified).*");
 
     /** Iceberg's Java library sends keys from 1.11 on. Before that it cleans up after a create's 503, even a proxy's. */
     public boolean deletesCreate() {
         return library.startsWith(JAVA) && !sendsKey;
+    }
+
+    /** After an expiry, Iceberg's Java library deletes the files of every snapshot that it saw before and sees no longer. */
+    public boolean cleansUpByComparison() {
+        return library.startsWith(JAVA);
     }
 
     /** From 1.10 on, its expiry looks for live files if the history has a gap. Before that a gap misleads it. */

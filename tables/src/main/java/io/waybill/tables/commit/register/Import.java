@@ -29,6 +29,7 @@ import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.WindowProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,7 +90,7 @@ public final class Import implements Change {
         String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
         Reservation.takeToParse(json);
         return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {
-            boolean repaired = node instanceof ObjectNode object && repair(object);
+            boolean repaired = (node instanceof ObjectNode object && repair(object)) || WindowProperties.areIn(node);
             return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, locks, isOutOfTime);
         }));
     }
@@ -157,6 +158,18 @@ public final class Import implements Change {
             draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));
         } else if (file != null) {
             draft.adoptFile(file, metadata.lastUpdatedMillis());
+        }
+    }
+
+    /** A file that holds only a window must not take the place of the table that has the rest. */
+    @Override
+    public void requireNoLossOf(Lineage replaced) {
+        if (WindowProperties.areIn(metadata)
+                && snapshots.stream()
+                        .map(SnapshotInfo::parentId)
+                        .anyMatch(id -> id != null && metadata.snapshot(id) == null && replaced.retains(id))) {
+            throw Refusal.badRequest("The file holds only a window of the table that it would replace, whose older"
+                    + " snapshots would be lost. Roll that table back instead, or drop it first");
         }
     }
 

@@ -66,11 +66,20 @@ public final class SinkCheckpoints {
         return new Run(Run.Kind.FLINK, "", sink, Snapshots.sourceOf(content) >>> 1);
     }
 
+    /** The retained snapshots that a sink may walk back to: its last, and after a rollback the last that its branch has. */
+    public static List<Lineage.Landed> soughtBy(SinkCheckpoint checkpoint, Lineage table, long sinceMillis) {
+        Lineage.Landed last = table.landed(checkpoint.snapshotId());
+        boolean discarded = last == null || !table.isAncestor(last, table.headOf(checkpoint.branch()));
+        return Stream.of(last, discarded ? beforeRollback(table, checkpoint, sinceMillis) : null)
+                .filter(sought -> sought != null && sought.retained())
+                .toList();
+    }
+
     /**
      * The commit that a sink will find on its branch if a rollback has discarded its last, or null if there is none
      * since a time.
      */
-    public static Lineage.@Nullable Landed beforeRollback(Lineage table, SinkCheckpoint discarded, long sinceMillis) {
+    private static Lineage.@Nullable Landed beforeRollback(Lineage table, SinkCheckpoint discarded, long sinceMillis) {
         Long headId = table.headOf(discarded.branch());
         Lineage.Landed from = headId == null ? null : table.landed(headId);
         while (from != null && from.runStart() > discarded.serial()) {

@@ -1,0 +1,160 @@
+package io.waybill.tables.commit.compat;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.TableSearch;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.Window;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checks that fall to the catalog because a window hides history from a commit's writer. There is one for each
+ * {@link io.waybill.tables.commit.StandardCommit}, and it does nothing on a table without a window.
+ */
+public final class HiddenHistory {
+    /** For so long after a table gets a window, an expiry that began without one may still be running. */
+    private static final Duration LATE_EXPIRY = Duration.ofHours(1);
+
+    /** A search for a snapshot's files that needs more requests to storage than this lets it pass. */
+    private static final int MAX_REQUESTS = 5000;
+
+    private final List<MetadataUpdate> updates;
+    private final Sender sender;
+    private final Warehouse warehouse;
+    private final Map<List<@Nullable String>, Publication> publications = new HashMap<>();
+    private final Map<Long, Optional<String>> missingFiles = new HashMap<>();
+
+    public HiddenHistory(List<MetadataUpdate> updates, Sender sender, Warehouse warehouse) {
+        this.updates = updates;
+        this.sender = sender;
+        this.warehouse = warehouse;
+    }
+
+    /**
+     * Refuses to bring back a snapshot that has lost a file, or to publish one twice. It remembers what it has read, so it
+     * is slow only when it is first called, before the table is locked.
+     *
+     * @param draft before any update is applied
+     */
+    public void requireSafeRefs(Draft draft) {
+        Window window = draft.base().window();
+        if (window == null) {
+            return;
+        }
+        Lineage table = draft.lineage();
+        for (MetadataUpdate update : updates) {
+            if (update instanceof MetadataUpdate.AddSnapshot add) {
+                Snapshot snapshot = add.snapshot();
+                Map<String, String> summary = Objects.requireNonNullElse(snapshot.summary(), Map.of());
+                requireFirst(
+                        draft,
+                        summary.get(SnapshotSummary.PUBLISHED_WAP_ID_PROP),
+                        summary.get(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP));
+            } else if (update instanceof MetadataUpdate.SetSnapshotRef ref) {
+                Lineage.Landed landed = table.landed(ref.snapshotId());
+                SnapshotInfo snapshot = landed == null ? null : table.snapshot(ref.snapshotId());
+                if (landed == null || snapshot == null) {
+                    continue;
+                }
+                if (window.hasPassed(landed) && !isNamed(draft, snapshot.id())) {
+                    requireFiles(snapshot);
+                }
+                // A cherry-pick of the head's own child is a fast-forward, and adds no snapshot.
+                if (ref.name().equals(SnapshotRef.MAIN_BRANCH)
+                        && Objects.equals(snapshot.parentId(), draft.headOf(ref.name()))) {
+                    requireFirst(draft, snapshot.summary().get(SnapshotSummary.STAGED_WAP_ID_PROP), null);
+                }
+            }
+        }
+    }
+
+    /**
+     * Refuses a clean-up that was planned on a window, or whose sender would compare a whole history with one.
+     *
+     * @param draft with the commit's definition, and all of its base's snapshots
+     */
+    public void requireInformedCleanUp(Draft draft, EagerExpiry expiry) {
+        boolean removes = updates.stream()
+                .anyMatch(it -> it instanceof MetadataUpdate.RemoveSnapshots
+                        || it instanceof MetadataUpdate.RemoveSchemas
+                        || it instanceof MetadataUpdate.RemovePartitionSpecs);
+        if (!(removes || updates.isEmpty()) || sender.seesAllHistory() || draft.isNew() || !draft.hasWindow()) {
+            return;
+        }
+        // A transaction that has deleted its branch's files already must land, or the branch stays unreadable.
+        if (expiry.hasStruck(draft.lineage())) {
+            return;
+        }
+        if (removes && (sender.cleansUpByComparison() || !knowsOldestSnapshot(draft))) {
+            throw Refusal.badRequest("This client sees only the table's window, so it cannot tell what may be removed."
+                    + " Let the catalog expire snapshots, or use Waybill's Java client");
+        }
+        Window window = draft.base().window();
+        // An expiry that finds nothing to remove sends no updates, and cleans up all the same.
+        if (sender.cleansUpByComparison()
+                && (window == null || window.sinceMillis() > draft.nowMillis() - LATE_EXPIRY.toMillis())) {
+            throw Refusal.badRequest(
+                    "For an hour after a table gets a window, a commit that changes nothing is refused:"
+                            + " it may be an expiry that would go on to delete the files of hidden snapshots");
+        }
+    }
+
+    /** Whether the writer was shown the oldest snapshot that no ref names, or removes it. */
+    private boolean knowsOldestSnapshot(Draft draft) {
+        Window window = draft.base().window();
+        return window == null
+                || draft.list(ListKind.SNAPSHOTS)
+                        .streamFrom(0)
+                        .filter(entry -> !isNamed(draft, entry.snapshotId()))
+                        .limit(1)
+                        .allMatch(oldest -> oldest.ordinal() >= window.first()
+                                || updates.stream()
+                                        .anyMatch(it -> it instanceof MetadataUpdate.RemoveSnapshots remove
+                                                && remove.snapshotIds().contains(oldest.snapshotId())));
+    }
+
+    /** An orphan-file removal that ignores {@code gc.enabled} deletes the files of snapshots that it cannot see. */
+    private void requireFiles(SnapshotInfo snapshot) {
+        missingFiles.computeIfAbsent(snapshot.id(), _ -> search(snapshot)).ifPresent(file -> {
+            throw Refusal.badRequest(
+                    "Snapshot %d cannot be brought back: its file %s is gone".formatted(snapshot.id(), file));
+        });
+    }
+
+    private Optional<String> search(SnapshotInfo snapshot) {
+        AtomicInteger requests = new AtomicInteger();
+        try {
+            return Optional.ofNullable(new TableSearch(warehouse, () -> requests.incrementAndGet() > MAX_REQUESTS)
+                    .missingFromHeads(List.of(snapshot)));
+        } catch (TableSearch.GaveUp _) {
+            return Optional.empty();
+        }
+    }
+
+    private void requireFirst(Draft draft, @Nullable String wapId, @Nullable String source) {
+        if (wapId != null || source != null) {
+            publications
+                    .computeIfAbsent(Arrays.asList(wapId, source), _ -> new Publication(wapId, source))
+                    .requireFirst(draft);
+        }
+    }
+
+    private static boolean isNamed(Draft draft, long snapshotId) {
+        return draft.refs().values().stream().anyMatch(ref -> ref.snapshotId() == snapshotId);
+    }
+}
