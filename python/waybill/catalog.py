@@ -8,9 +8,10 @@ import os
 import re
 import threading
 import time
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from itertools import takewhile
 from typing import TYPE_CHECKING, Any
 from urllib.parse import urlsplit
 
@@ -21,10 +22,10 @@ from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.manifest import DataFile
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
-from pyiceberg.table import CommitTableResponse, CreateTableTransaction, StagedTable, Table, Transaction
+from pyiceberg.table import CommitTableResponse, CreateTableTransaction, DataScan, StagedTable, Table, Transaction
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import MAIN_BRANCH
-from pyiceberg.table.snapshots import Snapshot
+from pyiceberg.table.snapshots import Snapshot, SnapshotLogEntry
 from pyiceberg.table.update import AssertCreate, TableRequirement, TableUpdate
 from pyiceberg.table.update.schema import UpdateSchema
 from pyiceberg.table.update.snapshot import ManageSnapshots
@@ -122,6 +123,69 @@ class WaybillTable(Table):
 
     def current_snapshot(self) -> Snapshot | None:
         return self._known().metadata.current_snapshot()
+
+    # These reach past a window, which is all that `metadata` holds.
+
+    def kept_snapshots(self, start: int | None = None, forward: bool = False) -> Iterator[Snapshot]:
+        """The catalog's snapshots from `start` on, newest first unless `forward`. Pages are fetched as they are read."""
+        query = {} if start is None else {"snapshot": str(start)}
+        return map(Snapshot.model_validate, self._entries(query, forward=str(forward).lower(), limit="1000"))
+
+    def snapshots(self) -> list[Snapshot]:
+        shown = {each.snapshot_id: each for each in super().snapshots()}
+        if not shown or not self._known().hides_history():
+            return list(shown.values())
+        newest = max(shown.values(), key=_landing_order)
+        kept = takewhile(lambda each: each.snapshot_id != newest.snapshot_id, self.kept_snapshots(forward=True))
+        return list(({each.snapshot_id: each for each in kept} | shown).values())
+
+    def history(self) -> list[SnapshotLogEntry]:
+        shown = super().history()
+        if not shown or not self._known().hides_history():
+            return shown
+        log = map(
+            SnapshotLogEntry.model_validate, self._entries({}, list="snapshot-log", forward="true", limit="10000")
+        )
+        return [
+            *takewhile(lambda entry: entry != shown[0] and entry.timestamp_ms <= shown[0].timestamp_ms, log),
+            *shown,
+        ]
+
+    def snapshot_by_id(self, snapshot_id: int) -> Snapshot | None:
+        return super().snapshot_by_id(snapshot_id) or self._hidden({"snapshot": str(snapshot_id)})
+
+    def snapshot_as_of_timestamp(self, timestamp_ms: int, inclusive: bool = True) -> Snapshot | None:
+        log = self.metadata.snapshot_log
+        latest = timestamp_ms if inclusive else timestamp_ms - 1
+        logged = next((entry for entry in reversed(log) if entry.timestamp_ms <= latest), None)
+        return self.snapshot_by_id(logged.snapshot_id) if logged else self._hidden({"time-ms": str(latest)})
+
+    def scan(self, *arguments: Any, **options: Any) -> DataScan:
+        scan = super().scan(*arguments, **options)
+        shown = scan.table_metadata
+        if scan.snapshot_id is not None and shown.snapshot_by_id(scan.snapshot_id) is None:
+            hidden = self._hidden({"snapshot": str(scan.snapshot_id)})
+            if hidden is not None:
+                scan.table_metadata = shown.model_copy(update={"snapshots": [hidden, *shown.snapshots]})
+        return scan
+
+    def _hidden(self, start: Mapping[str, str]) -> Snapshot | None:
+        version = self._known()
+        if not version.hides_history() or not version.metadata.snapshots:
+            return None
+        found = next(map(Snapshot.model_validate, self._entries(start, limit="1")), None)
+        # One that landed after this version is not in it.
+        return (
+            found if found and _landing_order(found) <= max(map(_landing_order, version.metadata.snapshots)) else None
+        )
+
+    def _entries(self, start: Mapping[str, str], **query: str) -> Iterator[dict[str, Any]]:
+        while True:
+            page = self._call("GET", "history", {404: NoSuchTableError}, params={**start, **query})
+            yield from page["entries"]
+            if "next" not in page:
+                return
+            start = {"cursor": page["next"]}
 
     def refresh(self) -> Table:
         began = self._version
@@ -282,6 +346,10 @@ class WaybillCatalog(RestCatalog):
 
 def _order(metadata: TableMetadata) -> tuple[int, int]:
     return metadata.next_sequence_number(), metadata.last_updated_ms
+
+
+def _landing_order(snapshot: Snapshot) -> tuple[int, int]:
+    return snapshot.sequence_number or 0, snapshot.timestamp_ms
 
 
 def _expiry(io: FileIO) -> float:

@@ -26,6 +26,11 @@ class Version:
     token: str | None = None
     # It may lack an append of its own table object, because the catalog could not be asked after that had landed.
     is_behind: bool = False
+    # The size of the table's window, if it has one and this version came from `changes`.
+    window: int | None = None
+
+    def hides_history(self) -> bool:
+        return self.window is not None or "waybill.history.partial" in self.metadata.properties
 
     def after(self, receipt: Mapping[str, Any], ask: Ask) -> Version:
         """The version that an append made, or the latest if the receipt does not describe that."""
@@ -41,12 +46,14 @@ class Version:
     def with_history(self, ask: Ask) -> Version:
         assert self.token is not None
         own = self.metadata
-        past = TableMetadataUtil.parse_obj(ask({"until": self.token})["metadata"])
+        newest = {} if self.window is None else {"newest": str(self.window)}
+        past = TableMetadataUtil.parse_obj(ask({"until": self.token} | newest)["metadata"])
         # The table may since have lost snapshots and schemas that this version uses.
         snapshots = {each.snapshot_id: each for each in (*past.snapshots, *own.snapshots)}
         schemas = {each.schema_id: each for each in (*past.schemas, *own.schemas)}
         lists = {"snapshots": list(snapshots.values()), "schemas": list(schemas.values())}
-        return Version(own.model_copy(update=lists | {log: getattr(past, log) for log in _LOGS}), self.location)
+        fuller = own.model_copy(update=lists | {log: getattr(past, log) for log in _LOGS})
+        return Version(fuller, self.location, window=self.window)
 
     def order(self) -> tuple[int, int]:
         return self.metadata.next_sequence_number(), self.metadata.last_updated_ms
@@ -55,4 +62,5 @@ class Version:
         outline = TableMetadataUtil.parse_obj({**changes["metadata"], "snapshots": changes["named"]})
         if outline.table_uuid != self.metadata.table_uuid:
             raise NoSuchTableError(f"The table {self.metadata.table_uuid} has lost its name to another")
-        return Version(outline, changes.get("metadata-location"), changes["token"])
+        location = changes.get("metadata-location") or changes.get("window-location")
+        return Version(outline, location, changes["token"], window=changes.get("window"))

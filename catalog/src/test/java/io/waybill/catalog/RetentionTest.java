@@ -224,8 +224,6 @@ class RetentionTest extends OnOneTable {
     void aWindowReopensATableThatHasOutgrownItsFileAndKeepsItsHistory() {
         catalog.raiseFormat();
         outgrowTheFile();
-        sweepAfter(Duration.ofHours(10));
-
         Reply refused = get(Operation.LOAD_TABLE, Map.of());
         assertThat(refused.status()).isEqualTo(413);
         assertThat(TestCatalog.text(refused)).contains("waybill.history.window=");

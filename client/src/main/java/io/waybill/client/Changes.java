@@ -74,6 +74,21 @@ final class Changes {
         return envelope.path("metadata-location").textValue();
     }
 
+    /** Whether stock clients and metadata files get only the table's newest snapshots. */
+    boolean hasWindow() {
+        return envelope.has("window");
+    }
+
+    @Nullable
+    String windowFile() {
+        return envelope.path("window-location").textValue();
+    }
+
+    /** How many snapshots a table with a window has ever lost. */
+    long expired() {
+        return envelope.path("expired").asLong();
+    }
+
     boolean isFull() {
         return envelope.required("full").asBoolean();
     }
@@ -176,7 +191,7 @@ final class Changes {
         schemas.put(id, text.toString().intern());
     }
 
-    private static History.Entry cut(JsonParser json, byte[] text) throws IOException {
+    static History.Entry cut(JsonParser json, byte[] text) throws IOException {
         int start = (int) json.currentTokenLocation().getByteOffset();
         long snapshotId = 0;
         for (String name = json.nextFieldName(); name != null; name = json.nextFieldName()) {

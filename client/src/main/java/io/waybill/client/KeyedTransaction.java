@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -38,6 +39,9 @@ final class KeyedTransaction extends TransactionGuard {
     @Override
     <T> T step(Class<T> type, Supplier<T> open) {
         commit.requireOpen(table.sender, intent);
+        if (type == ExpireSnapshots.class) {
+            requireWholeHistory("expire snapshots");
+        }
         Step update = intent.add(type, commit);
         T step = commit.step(table.sender, intent, open);
         if (step instanceof ExpireSnapshots expiry) {
@@ -47,9 +51,22 @@ final class KeyedTransaction extends TransactionGuard {
         }
         return Intercepted.of(type, step, (method, arguments, proceed) -> {
             commit.beforeCall(table.sender, intent, method);
+            if (method.equals("removeStatistics") || method.equals("removePartitionStatistics")) {
+                requireWholeHistory("remove statistics");
+            } else if (type == ManageSnapshots.class) {
+                ops.paged.mention(arguments);
+            }
             update.note(method, arguments);
             return commit.step(table.sender, intent, () -> ops.watch(proceed));
         });
+    }
+
+    /** A transaction takes its metadata before it is told its steps. */
+    private void requireWholeHistory(String step) {
+        if (ops.paged.isPartial()) {
+            throw new UnsupportedOperationException("A transaction cannot " + step
+                    + " on a table with a window and a long history. Do it on the table itself");
+        }
     }
 
     @Override

@@ -2,9 +2,11 @@ package io.waybill.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.waybill.client.transport.Answer;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.HistoryEntry;
@@ -12,6 +14,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.RESTUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  * file has all of it, if there is one.
  */
 final class LateHistory {
+    static final String LOST =
+            "Part of the history of this table object's version has expired before it was fetched. Refresh the table";
+
     /** The version can no longer be shown whole. */
     static final class LostException extends IllegalStateException {
         private final transient Supplier<Retained> retained;
 
         private LostException(Supplier<Retained> retained) {
-            super("Part of the history of this table object's version has expired before it was fetched."
-                    + " Refresh the table");
+            super(LOST);
             this.retained = retained;
         }
 
@@ -60,7 +65,7 @@ final class LateHistory {
         }
     }
 
-    private record Logged(long timestampMillis, long snapshotId) implements HistoryEntry {
+    record Logged(long timestampMillis, long snapshotId) implements HistoryEntry {
         /** Not Iceberg's own, whose Jackson is another in an engine's runtime jar. */
         private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -77,23 +82,37 @@ final class LateHistory {
     private final Map<String, Integer> sizes;
     private final @Nullable String file;
     private final FileIO io;
+    private final @Nullable HistoryPages pages;
     private final Supplier<Changes> fetched;
     private final Supplier<Map<String, List<History.Entry>>> fetchedLists;
     private final Supplier<Retained> retained;
 
-    LateHistory(Changes deferring, Supplier<Changes> fetch, FileIO io) {
+    /** @param get requests a path below the table's */
+    LateHistory(Changes deferring, Function<String, Answer> get, FileIO io) {
+        boolean isPaged = deferring.isDeferred()
+                && deferring.hasWindow()
+                && deferring.size(History.SNAPSHOTS) > Version.LONG_HISTORY;
+        // Of a paged history, only the schemas come in one piece.
+        String path = "changes?until=" + RESTUtil.encodeString(deferring.token()) + (isPaged ? "&newest=1" : "");
+        this.pages = isPaged ? new HistoryPages(deferring, get) : null;
         this.sizes = deferring.sizes();
         this.file = deferring.file();
         this.io = io;
         fetched = new Lazy<>(() -> {
             try {
-                return fetch.get();
+                return new Changes(get.apply(path));
             } catch (NoSuchTableException gone) {
                 return fromFile(gone);
             }
         });
         fetchedLists = new Lazy<>(() -> fetched.get().lists());
         retained = new Lazy<>(() -> Retained.of(fetchedLists.get()));
+    }
+
+    /** Null unless its lists are fetched by range. */
+    @Nullable
+    HistoryPages pages() {
+        return pages;
     }
 
     /** By id, with any that were added since. */

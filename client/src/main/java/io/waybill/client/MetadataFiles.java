@@ -13,7 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets a metadata file for a version that has none, as an append leaves it. An engine needs one to ship a table to its
+ * Gets a metadata file for a version that has none, as an append leaves it, or whose file holds only a window.
+ * An engine needs one to ship a table to its
  * workers, and the catalog can write one only for the latest version.
  */
 final class MetadataFiles {
@@ -23,7 +24,7 @@ final class MetadataFiles {
     private static final int LOADS_PER_USE = 8;
 
     /** A version's metadata with a file's location, and what can open that file. */
-    record Filed(Version version, TableMetadata metadata, FileIO io) {}
+    record Filed(Version version, boolean whole, TableMetadata metadata, FileIO io) {}
 
     /** Loads the latest version, with its history. */
     interface Latest {
@@ -41,27 +42,27 @@ final class MetadataFiles {
         return loadsLeft.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
     }
 
-    static Filed find(Version version, FileIO io, Latest latest) {
-        TableMetadata metadata = version.metadata();
-        if (version.hasSameContent(latest.load(false))) {
+    /** @param whole whether the file must list even a paged history */
+    static Filed find(Version version, boolean whole, FileIO io, Latest latest) {
+        TableMetadata metadata = whole ? version.metadata() : version.copy();
+        if (!version.hasWindow() && version.hasSameContent(latest.load(false))) {
             Version filed = latest.load(true);
-            if (version.hasSameContent(filed)) {
-                return new Filed(version, filed.metadata(), io);
+            if (filed.hasFile() && version.hasSameContent(filed)) {
+                return new Filed(version, whole, filed.metadata(), io);
             }
         }
         // Tools that look for a table's newest file go by the ending .metadata.json, which this one avoids.
         String location = pathIn(metadata, "copy-" + UUID.randomUUID() + ".metadata.json.gz");
-        TableMetadata located =
-                TableMetadata.buildFrom(metadata).withMetadataLocation(location).build();
+        TableMetadata located = version.metadataAt(location);
         try {
             TableMetadataParser.overwrite(metadata, io.newOutputFile(location));
-            return new Filed(version, located, io);
+            return new Filed(version, whole, located, io);
         } catch (RuntimeException e) {
             // A reader may have no right to write.
             LOG.info("Cannot write a metadata file, so the table carries it: {}", e.toString());
             var file = new InMemoryOutputFile(location);
             TableMetadataParser.overwrite(metadata, file);
-            return new Filed(version, located, new CarriedFile(io, location, file.toByteArray()));
+            return new Filed(version, whole, located, new CarriedFile(io, location, file.toByteArray()));
         }
     }
 

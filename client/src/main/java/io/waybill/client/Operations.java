@@ -134,6 +134,14 @@ record Operations(
         return UpdateTableRequest.create(table.name, requirements, updates);
     }
 
+    /** The catalog lets only a client that sees past a window expire snapshots. Iceberg's releases differ in these classes. */
+    private static String queryFor(UpdateTableRequest change, TableMetadata base) {
+        boolean expires = change.updates().stream()
+                .anyMatch(update ->
+                        update.getClass().getSimpleName().matches("Remove(Snapshots?|Schemas|PartitionSpecs)"));
+        return expires && !Version.isWindow(base) ? "?sees-all-history=true" : "";
+    }
+
     private static boolean send(
             RemoteTable table, Commit commit, UpdateTableRequest change, TableMetadata base, RebaseTerms terms) {
         List<Long> added = snapshotsAddedBy(List.of(change));
@@ -141,12 +149,20 @@ record Operations(
         // A transaction's answer has no body, so the catalog neither writes a metadata file nor sends the history back.
         // Other changes are rare, and each gets its file in the table's metadata log.
         Call call = added.isEmpty()
-                ? Call.post(table.paths.table(table.name), UpdateTableRequestParser.toJson(change), table.name)
+                ? Call.post(
+                        table.paths.table(table.name) + queryFor(change, base),
+                        UpdateTableRequestParser.toJson(change),
+                        table.name)
                 : transaction(table.paths, commit, List.of(change));
         boolean answered =
                 commit.send(table.sender, terms.addTo(call, base), answer -> Outcome.ofHeaders(answer, added));
         table.changed();
         return answered && (added.isEmpty() || added.contains(commit.receipt().snapshotId()));
+    }
+
+    @Override
+    public long newSnapshotId() {
+        return view.newSnapshotId();
     }
 
     @Override

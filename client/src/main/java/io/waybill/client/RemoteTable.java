@@ -150,8 +150,12 @@ final class RemoteTable {
         }
     }
 
-    /** A version's metadata with the location of a file that holds it. The table object stays where it is. */
-    TableMetadata withFile(Version version) {
+    /**
+     * A version's metadata with the location of a file that holds it. The table object stays where it is.
+     *
+     * @param whole whether the file must list even a paged history
+     */
+    TableMetadata withFile(Version version, boolean whole) {
         files.wanted();
         if (version.hasFile()) {
             return version.metadata();
@@ -159,8 +163,8 @@ final class RemoteTable {
         loading.lock();
         try {
             Filed known = filed;
-            if (known == null || known.version() != version) {
-                known = MetadataFiles.find(version, io, file -> requireSameTable(fetch(Detail.HISTORY, file)));
+            if (known == null || known.version() != version || (whole && version.isPaged() && !known.whole())) {
+                known = MetadataFiles.find(version, whole, io, file -> requireSameTable(fetch(Detail.HISTORY, file)));
                 filed = known;
             }
             return known.metadata();
@@ -250,7 +254,7 @@ final class RemoteTable {
         if (since.hasHistory()) {
             query += "&since=" + RESTUtil.encodeString(since.token());
         }
-        if (detail == Detail.HEAD) {
+        if (detail == Detail.HEAD || held.hasWindow()) {
             query += "&max-snapshots=" + Version.LONG_HISTORY;
         }
         Changes changes = changes(query);
@@ -262,8 +266,7 @@ final class RemoteTable {
     }
 
     private LateHistory restOf(Changes changes) {
-        String token = changes.token();
-        return new LateHistory(changes, () -> changes("until=" + RESTUtil.encodeString(token)), io);
+        return new LateHistory(changes, this::get, io);
     }
 
     private Version requireSameTable(Version loaded) {
@@ -275,8 +278,11 @@ final class RemoteTable {
     }
 
     private Changes changes(String query) {
-        Answer answer = sender.send(Call.get(path("changes") + "?" + query, name));
-        return new Changes(answer.orThrow(ErrorHandlers.tableErrorHandler()));
+        return new Changes(get("changes?" + query));
+    }
+
+    private Answer get(String endpoint) {
+        return sender.send(Call.get(path(endpoint), name)).orThrow(ErrorHandlers.tableErrorHandler());
     }
 
     private synchronized void hold(Version loaded, long commitsBefore) {

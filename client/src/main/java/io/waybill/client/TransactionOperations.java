@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * themselves, and then delete live files.
  */
 final class TransactionOperations implements TableOperations {
+    final PagedMetadata paged;
     private final Operations ops;
     private final Commit commit;
     private final Intent intent;
@@ -27,7 +28,8 @@ final class TransactionOperations implements TableOperations {
     private boolean used;
 
     TransactionOperations(RemoteTable table, Commit commit, Intent intent) {
-        this.ops = Operations.strict(table, commit, new View.Whole(table));
+        this.paged = new PagedMetadata(Version::parseHeads, commit::hasLanded);
+        this.ops = Operations.strict(table, commit, new View.ByRange(table, paged));
         this.commit = commit;
         this.intent = intent;
     }
@@ -74,7 +76,7 @@ final class TransactionOperations implements TableOperations {
             // cover the refs that they move.
             return base;
         }
-        TableMetadata latest = loaded.metadata();
+        TableMetadata latest = paged.of(loaded);
         if (base != null) {
             Specs.requireNoneReplaced(base, latest);
             if (intent.lacksUpdates()) {
@@ -107,7 +109,7 @@ final class TransactionOperations implements TableOperations {
             commit.requireOpen(ops.table().sender, intent);
             intent.addUnseen(added);
         }
-        return ops.temp(uncommitted, NoDeletes.afterExpiry(uncommitted, io()));
+        return ops.temp(paged.extend(uncommitted), NoDeletes.afterExpiry(uncommitted, io()));
     }
 
     @Override

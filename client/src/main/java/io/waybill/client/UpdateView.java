@@ -23,6 +23,7 @@ final class UpdateView implements View {
     private final RemoteTable table;
     private final BooleanSupplier hasLanded;
     private final TableMetadata begun;
+    private final PagedMetadata paged;
     private @Nullable Long fromSnapshotId;
     private String branch = SnapshotRef.MAIN_BRANCH;
     private boolean needsAll;
@@ -38,6 +39,7 @@ final class UpdateView implements View {
     UpdateView(RemoteTable table, BooleanSupplier hasLanded) {
         this.hasLanded = hasLanded;
         this.table = table;
+        this.paged = new PagedMetadata(Version::parseRecent, hasLanded);
         this.version = table.current(Detail.HEAD);
         this.begun = version.definition();
         // Until it refreshes, which it does before it validates, an update looks at no history.
@@ -67,7 +69,12 @@ final class UpdateView implements View {
 
     @Override
     public synchronized TableMetadata current() {
-        return isPartial ? version.recentMetadata() : version.metadata();
+        return isPartial && !version.isPaged() ? version.recentMetadata() : paged.of(version);
+    }
+
+    @Override
+    public long newSnapshotId() {
+        return paged.newSnapshotId();
     }
 
     @Override
@@ -77,9 +84,9 @@ final class UpdateView implements View {
         }
         // After it has landed, an update looks only for its own snapshot.
         Long oldest = skippedTo != null && hasLanded.getAsBoolean() ? skippedTo : fromSnapshotId;
-        Long from = needsAll || !version.isLarge() ? null : oldest;
+        Long from = needsAll || !version.isLarge() || version.isPaged() ? null : oldest;
         version = from == null ? table.load(Detail.HISTORY) : table.loadRecent(version, from);
-        isPartial = from != null;
+        isPartial = from != null || version.isPaged();
         TableMetadata metadata = current();
         Specs.requireNoneReplaced(begun, metadata);
         Snapshot head = onHead == null ? null : SnapshotUtil.latestSnapshot(metadata, branch);

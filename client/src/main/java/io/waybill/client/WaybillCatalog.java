@@ -20,6 +20,7 @@ import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.LoadContext;
 import org.apache.iceberg.catalog.Namespace;
@@ -265,8 +266,12 @@ public final class WaybillCatalog extends RESTCatalog {
     }
 
     private WaybillTable adopt(TableIdentifier name, Table stock) {
-        Version created = Version.of(((HasTableOperations) stock).operations().current());
-        return wiring.table(stock.name(), name, created);
+        TableMetadata created = ((HasTableOperations) stock).operations().current();
+        WaybillTable table = wiring.table(stock.name(), name, Version.of(created));
+        if (Version.isWindow(created)) {
+            table.loadBeforeUse();
+        }
+        return table;
     }
 
     /** Builds one catalog. Whatever is not given comes from the properties, and is closed with the catalog. */

@@ -2,6 +2,7 @@ package io.waybill.client;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.SortOrder;
 import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateLocation;
@@ -48,6 +50,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WaybillTable extends BaseTable {
     private static final StackWalker CALLERS = StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+    /** These take a table's history from its metadata file, where all others need that file only for their workers. */
+    private static final Set<String> READERS_OF_FILES =
+            Set.of("ExpireSnapshotsSparkAction", "RewriteTablePathSparkAction");
 
     private final transient RemoteTable remote;
     private final transient @Nullable Commit given;
@@ -74,7 +80,17 @@ public final class WaybillTable extends BaseTable {
     /** Engines take the metadata file's location from here to ship the table to their workers, so it must exist. */
     @Override
     public TableOperations operations() {
-        return Operations.direct(remote, given, new View.Filed(remote));
+        boolean readsFile = READERS_OF_FILES.contains(CALLERS.getCallerClass().getSimpleName());
+        return Operations.direct(remote, given, new View.Filed(remote, readsFile));
+    }
+
+    /** The snapshot that main was at then, or null. Unlike a scan's {@code asOfTime}, it does not read all of a paged log. */
+    public @Nullable Snapshot snapshotAsOf(long timeMillis) {
+        return shown().mainAt(timeMillis, this::history);
+    }
+
+    void loadBeforeUse() {
+        remote.changed();
     }
 
     boolean isUnderOtherThan(Commit commit) {
@@ -187,18 +203,24 @@ public final class WaybillTable extends BaseTable {
 
     @Override
     public UpdateStatistics updateStatistics() {
-        return keyed(UpdateStatistics.class, Table::updateStatistics);
+        return keyed(UpdateStatistics.class, () -> byRange(Version::parseSideLists), Table::updateStatistics);
     }
 
     @Override
     public UpdatePartitionStatistics updatePartitionStatistics() {
-        return keyed(UpdatePartitionStatistics.class, Table::updatePartitionStatistics);
+        return keyed(
+                UpdatePartitionStatistics.class,
+                () -> byRange(Version::parseSideLists),
+                Table::updatePartitionStatistics);
     }
 
     @Override
     public ExpireSnapshots expireSnapshots() {
         var files = new ExpiredFiles();
-        ExpireSnapshots expiry = keyed(ExpireSnapshots.class, table -> files.takeOver(table.expireSnapshots()));
+        ExpireSnapshots expiry = keyed(
+                ExpireSnapshots.class,
+                () -> orNewer(new View.Whole(remote)),
+                table -> files.takeOver(table.expireSnapshots()));
         return Intercepted.of(ExpireSnapshots.class, expiry, (method, arguments, proceed) -> {
             Object result = proceed.get();
             if (method.equals("commit")) {
@@ -218,7 +240,12 @@ public final class WaybillTable extends BaseTable {
     @Override
     public @Nullable Snapshot snapshot(long snapshotId) {
         try {
-            return shown().snapshot(snapshotId);
+            Version version = shown();
+            Snapshot found = version.snapshot(snapshotId);
+            if (found == null && failsAtExpired && version.mayLackExpired()) {
+                throw new IllegalStateException(LateHistory.LOST);
+            }
+            return found;
         } catch (LateHistory.LostException lost) {
             Snapshot retained = lost.retainedSnapshot(snapshotId);
             if (retained == null && failsAtExpired) {
@@ -226,6 +253,11 @@ public final class WaybillTable extends BaseTable {
             }
             return retained;
         }
+    }
+
+    @Override
+    public Iterable<Snapshot> snapshots() {
+        return remote.current(Detail.HISTORY).snapshots();
     }
 
     @Override
@@ -321,12 +353,15 @@ public final class WaybillTable extends BaseTable {
     }
 
     private <T> T keyed(Class<T> type, Function<Table, T> factory) {
-        return keyed(type, this::wholeOrNewer, factory);
+        return keyed(type, () -> byRange(Version::parseHeads), factory);
+    }
+
+    private View byRange(Function<Version, TableMetadata> parser) {
+        return orNewer(new View.ByRange(remote, new PagedMetadata(parser, () -> false)));
     }
 
     /** An update moves the table object on anyway, so it need not fail for the history of the version held. */
-    private View wholeOrNewer() {
-        View view = new View.Whole(remote);
+    private static View orNewer(View view) {
         try {
             var unused = view.current();
         } catch (LateHistory.LostException e) {
