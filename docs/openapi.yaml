@@ -110,6 +110,62 @@ paths:
         '429': { $ref: '#/components/responses/Overloaded' }
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/namespaces/{namespace}/tables/{table}/history:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    get:
+      operationId: loadHistory
+      summary: Read a page of a table's history, whatever its window
+      description: Linearizable like a load. Give at most one of `cursor`, `snapshot` and `time-ms`.
+      parameters:
+        - name: list
+          in: query
+          schema:
+            type: string
+            enum: [snapshots, snapshot-log, metadata-log, statistics, partition-statistics]
+            default: snapshots
+        - name: forward
+          in: query
+          description: Oldest first, rather than newest first.
+          schema: { type: boolean, default: false }
+        - name: limit
+          in: query
+          description: A page has at most 10,000 entries, and ends with the one that takes it past 4 MiB.
+          schema: { type: integer, minimum: 1, default: 100 }
+        - name: cursor
+          in: query
+          description: The `next` of the page before.
+          schema: { type: string }
+        - name: snapshot
+          in: query
+          description: Start with this snapshot. The page is empty if the table lacks it.
+          schema: { type: integer, format: int64 }
+        - name: time-ms
+          in: query
+          description: Start with the snapshot that main was at then. The page is empty if there is none.
+          schema: { type: integer, format: int64 }
+        - name: until
+          in: query
+          description: A `token` from `changes`. Later entries are left out. It is a 404 if the name is now another table's.
+          schema: { type: string }
+      responses:
+        '200':
+          description: The page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entries, expired]
+                properties:
+                  entries: { type: array, description: As in Iceberg's TableMetadata., items: { type: object } }
+                  next: { type: string, description: Opaque. Absent on the last page. }
+                  expired:
+                    type: integer
+                    description: How many snapshots the table has ever lost. While it stays the same, pages have no gap.
+        '400': { $ref: '#/components/responses/Refused' }
+        '404': { $ref: '#/components/responses/Refused' }
+
   /v1/namespaces/{namespace}/tables/{table}/changes:
     parameters:
       - $ref: '#/components/parameters/Namespace'
@@ -139,7 +195,9 @@ paths:
           schema: { type: integer, format: int64 }
         - name: newest
           in: query
-          description: For display. The answer then holds `sizes`, and `metadata` with only this many entries of each list.
+          description: |
+            For display. The answer then holds `sizes`, and `metadata` with only this many entries of each list. With
+            `until`, those that came after that version are left out too.
           schema: { type: integer, minimum: 1 }
         - name: until
           in: query
@@ -462,6 +520,9 @@ components:
           type: array
           description: In a full answer, the snapshots that refs point to.
           items: { type: object }
+        window: { type: integer, description: The size of the table's window. This answer is not bound by it. }
+        window-location: { type: string, description: 'With a window, the file is here and not in `metadata-location`.' }
+        expired: { type: integer, description: 'With a window, as in a page of `history`.' }
         metadata-location: { type: string }
         metadata:
           type: object
