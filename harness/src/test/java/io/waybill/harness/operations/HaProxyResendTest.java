@@ -13,6 +13,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,7 +49,7 @@ class HaProxyResendTest {
         });
         node.start();
         URI uri = URI.create("http://" + Ports.HOST + ":" + PORTS.http(1));
-        try (HaProxy proxy = new HaProxy(PORTS.spare(0), List.of(uri, uri, uri), dir);
+        try (HaProxy proxy = new HaProxy(PORTS.spare(0), List.of(uri, uri, uri), dir, Map.of("PATIENCE", "1m"));
                 HttpClient http = HttpClient.newBuilder()
                         .version(HttpClient.Version.HTTP_1_1)
                         .build()) {

@@ -9,20 +9,24 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /**
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
- * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next.
+ * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next. So do the
+ * requests that wait for a node when it falls silent.
  */
 public final class Balancer implements AutoCloseable {
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
-    private static final long CHECK_TIMEOUT_MILLIS = 1000;
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    /** As long as HAProxy's two checks and the pause between them. */
+    private static final long CHECK_TIMEOUT_MILLIS = 820;
 
     private final List<URI> nodes;
     private final Set<URI> down = ConcurrentHashMap.newKeySet();
     private final Set<URI> slow = ConcurrentHashMap.newKeySet();
+    private final Map<CompletableFuture<Void>, URI> waiting = new ConcurrentHashMap<>();
     private final Connections checks;
     private volatile boolean closed;
 
@@ -37,11 +41,21 @@ public final class Balancer implements AutoCloseable {
         }
     }
 
-    <T> Reply<T> send(int worker, Function<URI, Reply<T>> request) {
+    /** @param request is given a node, and what completes if that node falls silent */
+    <T> Reply<T> send(int worker, BiFunction<URI, CompletableFuture<Void>, Reply<T>> request) {
         for (int left = nodes.size(); ; left--) {
             URI node = pick(worker);
-            Reply<T> answer = request.apply(node);
-            if (answer.status() != 0 || !answer.problem().contains("Connection refused") || nodes.size() == 1) {
+            CompletableFuture<Void> cut = new CompletableFuture<>();
+            Reply<T> answer;
+            waiting.put(cut, node);
+            try {
+                answer = request.apply(node, cut);
+            } finally {
+                waiting.remove(cut);
+            }
+            if (answer.status() != 0
+                    || !(cut.isDone() || answer.problem().contains("Connection refused"))
+                    || nodes.size() == 1) {
                 return answer;
             }
             down.add(node);
@@ -63,11 +77,23 @@ public final class Balancer implements AutoCloseable {
     }
 
     private void watch(URI node, String check, Set<URI> failing) {
+        boolean isUp = true;
         while (!closed) {
-            if (checks.send(HttpMethod.GET, node, check, Map.of(), null).isFinal()) {
+            Reply<Body> reply = checks.send(HttpMethod.GET, node, check, Map.of(), null);
+            if (reply.isFinal()) {
                 failing.remove(node);
+                isUp = true;
             } else {
                 failing.add(node);
+            }
+            if (isUp && reply.status() == 0) {
+                isUp = false;
+                down.add(node);
+                waiting.forEach((cut, at) -> {
+                    if (at.equals(node)) {
+                        cut.complete(null);
+                    }
+                });
             }
             sleepUninterruptibly(CHECK_INTERVAL);
         }

@@ -43,6 +43,17 @@ final class Connections implements AutoCloseable {
     }
 
     Reply<Body> send(HttpMethod method, URI base, String path, Map<String, String> headers, @Nullable String body) {
+        return send(method, base, path, headers, body, new CompletableFuture<>());
+    }
+
+    /** @param cut ends the request without a reply, if it completes first */
+    Reply<Body> send(
+            HttpMethod method,
+            URI base,
+            String path,
+            Map<String, String> headers,
+            @Nullable String body,
+            CompletableFuture<Void> cut) {
         boolean tls = "https".equals(base.getScheme());
         RequestOptions options = new RequestOptions()
                 .setMethod(method)
@@ -57,15 +68,21 @@ final class Connections implements AutoCloseable {
         if (!tryAcquireUninterruptibly(connections, Attempts.current().timeLeft())) {
             return Reply.none(new TimeoutException("All the worker's connections stayed busy"));
         }
+        var _ = cut.thenRun(() -> answer.complete(Reply.none(new TimeoutException("The node fell silent"))));
         context.runOnContext(_ -> exchange(options, body, answer));
         return answer.whenComplete((_, _) -> connections.release()).join();
     }
 
     private void exchange(RequestOptions options, @Nullable String body, CompletableFuture<Reply<Body>> answer) {
         Future<HttpClientRequest> request = Future.succeededFuture(options).compose(http::request);
-        long timer = context.owner().setTimer(timeoutMillis, _ -> {
-            answer.complete(Reply.none(new TimeoutException("No reply in " + timeoutMillis + " ms")));
-            request.onSuccess(HttpClientRequest::reset);
+        long timer = context.owner()
+                .setTimer(
+                        timeoutMillis,
+                        _ -> answer.complete(Reply.none(new TimeoutException("No reply in " + timeoutMillis + " ms"))));
+        var _ = answer.thenAccept(reply -> {
+            if (reply.status() == 0) {
+                request.onSuccess(HttpClientRequest::reset);
+            }
         });
         request.compose(open -> answer.isDone() ? Future.failedFuture("Timed out") : send(open, body))
                 .compose(response -> receive(response).map(content -> answer(response, content)))

@@ -104,7 +104,7 @@ public final class Session implements AutoCloseable {
 
     Reply<Body> send(HttpMethod method, String path, Map<String, String> extraHeaders, @Nullable String body) {
         Map<String, String> all = extraHeaders.isEmpty() ? headers : RESTUtil.merge(headers, extraHeaders);
-        return balancer.send(worker, node -> connections.send(method, node, path, all, body));
+        return balancer.send(worker, (node, cut) -> connections.send(method, node, path, all, body, cut));
     }
 
     private static JsonNode json(Reply<Body> answer) {

@@ -1,0 +1,113 @@
+package io.waybill.harness.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.waybill.cli.Ports;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What HAProxy does when a node takes a request and then answers nothing, as when its machine loses power. */
+class HaProxySilenceTest {
+    private static final Ports PORTS = Ports.claimFree();
+    private static final String TABLE = "/v1/namespaces/a/tables/t";
+
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private final List<HttpServer> nodes = new ArrayList<>();
+    private final CompletableFuture<Integer> frozen = new CompletableFuture<>();
+    private final CompletableFuture<Void> thawed = new CompletableFuture<>();
+    private final AtomicInteger copies = new AtomicInteger();
+    private HaProxy proxy;
+
+    @TempDir
+    Path dir;
+
+    @BeforeEach
+    void start() throws IOException {
+        List<URI> uris = new ArrayList<>();
+        for (int number : List.of(1, 2, 3)) {
+            var address = new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), PORTS.http(number));
+            HttpServer node = HttpServer.create(address, 0, "/", exchange -> serve(number, exchange));
+            node.setExecutor(Thread::startVirtualThread);
+            node.start();
+            nodes.add(node);
+            uris.add(URI.create("http://" + Ports.HOST + ":" + PORTS.http(number)));
+        }
+        proxy = new HaProxy(PORTS.spare(0), uris, dir);
+    }
+
+    @AfterEach
+    void stop() {
+        thawed.complete(null);
+        proxy.close();
+        nodes.forEach(node -> node.stop(0));
+        http.close();
+    }
+
+    @Test
+    void aKeyedChangeGoesToAnotherNodeWithoutWaitingOutTheServersTimeout() {
+        assertThat(post(true, 2)).succeedsWithin(Duration.ofSeconds(35)).isEqualTo(204);
+        assertThat(copies).hasValueGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 200000"})
+    void aChangeThatCannotBeResentOutlastsItsNodesPause(boolean keyed, int bytes) {
+        CompletableFuture<Integer> status = post(keyed, bytes);
+        String node = "/n" + frozen.join() + " is DOWN";
+        await().atMost(Duration.ofSeconds(35))
+                .untilAsserted(() -> assertThat(Files.readString(dir.resolve("haproxy.log")))
+                        .contains("prompt" + node, "ready" + node, "live" + node));
+
+        thawed.complete(null);
+
+        assertThat(status.join()).isEqualTo(204);
+        assertThat(copies).hasValue(1);
+    }
+
+    private void serve(int number, HttpExchange exchange) throws IOException {
+        try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            if (exchange.getRequestURI().getPath().equals(TABLE)) {
+                copies.incrementAndGet();
+                frozen.complete(number);
+            }
+            if (frozen.getNow(0) == number) {
+                thawed.join();
+            }
+            exchange.sendResponseHeaders(204, -1);
+        }
+    }
+
+    private CompletableFuture<Integer> post(boolean keyed, int bytes) {
+        var request =
+                HttpRequest.newBuilder(proxy.uri().resolve(TABLE)).POST(BodyPublishers.ofString(" ".repeat(bytes)));
+        if (keyed) {
+            request.header("Idempotency-Key", "0198c0de-0000-7000-8000-000000000000");
+        }
+        return http.sendAsync(request.build(), BodyHandlers.discarding()).thenApply(HttpResponse::statusCode);
+    }
+}
