@@ -55,3 +55,9 @@ and these machines pay for their network with cores that the nodes' figures leav
 We did not run them apart, so we cannot say what each gains. `a6618de` already had the standby, and nothing here tells whether it helps.
 
 Young collections took 32 to 43 ms on average, about every 1.5 s. A commit passes two or three nodes, so they are in its p99.
+
+## A second question
+
+Do the windows after a kill, a cut, a freeze and a slow spell stay within their limits when the survivors are nearly full, and when they also ship an archive?
+At a tenth of the peak on one machine they do, once [a silent node loses its requests](silent-nodes.md). But there the survivors have cores to spare and no
+backlog forms. The same rig answers it, with several faults in a run.

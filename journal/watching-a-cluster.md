@@ -32,7 +32,7 @@ gave that away.
 | Resend reads, keyed changes and commits that add a snapshot | Resending everything | A keyless drop or create would meet its own result as 404 or 409, and clients delete files on those. |
 | Leave keyless requests keyless | Minting a key in the proxy | It would replace the key that the catalog derives, which also covers the client's own resends, and it would trust the proxy's clock. |
 | Fall back to live nodes while none is ready | Readiness alone | In an election every node may be unready, yet each would hold the request and answer. |
-| Let requests on a node that is marked down finish | `shutdown-sessions` | A planned stop turns unready first. The cost is 40 s for a request that reached a frozen node. |
+| Let requests on a node that is marked down finish | `shutdown-sessions` | A planned stop turns unready first. The cost was 40 s for a request that reached a frozen node, [until silence was told from a 503](silent-nodes.md). |
 
 The first version resent whatever carried a key. The CLI sends one with every change, and membership changes are not
 decided under keys, so those paths are now excluded.

@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Ownership;
+import io.waybill.protocol.Problem;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -134,12 +135,12 @@ public final class Nodes {
         return TIMER.scheduleWithFixedDelay(check, FIRST_WATCH.toMillis(), WATCH_EVERY.toMillis(), MILLISECONDS);
     }
 
-    /** A success shows that the node serves, and a forwarded call that the tables have moved. */
+    /** A success shows that the node serves, and a forwarded or refused call that the tables may have moved. */
     void answered(URI node, Answer answer) {
         if (answer.isSuccess()) {
             lastSuccessNanos.put(node, System.nanoTime());
         }
-        if (answer.header(Headers.OWNER) != null) {
+        if (answer.header(Headers.OWNER) != null || answer.status() == Problem.OVERLOADED.status()) {
             refreshIfDue(node);
         }
     }
@@ -211,7 +212,10 @@ public final class Nodes {
         return serves;
     }
 
-    /** A node without a leader may be in a minority, so its view of the others is ignored. */
+    /**
+     * A node without a leader may be in a minority, and one that knows of no node with any weight has just woken from a
+     * pause. Their views of the others are ignored.
+     */
     private synchronized boolean learn(URI from, JsonNode view) {
         if (!view.hasNonNull("leader") || !isOurs(from, view.path("cluster").textValue())) {
             return false;
@@ -227,6 +231,9 @@ public final class Nodes {
             } else {
                 others.add(uri);
             }
+        }
+        if (!asked.isEmpty() && Collections.max(asked.values()) == 0) {
+            return false;
         }
         givenUp = others;
         live = members;

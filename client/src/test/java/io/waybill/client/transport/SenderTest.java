@@ -57,6 +57,7 @@ class SenderTest {
         volatile CompletableFuture<Void> probesHeld = changesHeld;
         volatile boolean hasLeader = true;
         volatile boolean live = true;
+        volatile boolean justWoken;
         volatile boolean secured;
         volatile String cluster = "first";
         volatile int weight = Ownership.FULL_WEIGHT;
@@ -71,7 +72,11 @@ class SenderTest {
                 }
                 String members = nodes.stream()
                         .map(node -> "{\"id\":\"%s\",\"uri\":\"%s\",\"live\":%s,\"weight\":%s}"
-                                .formatted(node.id, node.uri, node.live, node.weight))
+                                .formatted(
+                                        node.id,
+                                        node.uri,
+                                        justWoken ? node == this : node.live,
+                                        justWoken ? 0 : node.weight))
                         .collect(joining(","));
                 reply(
                         exchange,
@@ -130,6 +135,13 @@ class SenderTest {
 
         assertThat(owner).isNotSameAs(former);
         sendUntilTheOwnerAnswers();
+    }
+
+    @Test
+    void doesNotBelieveAWakingNodeThatItAloneIsLive() {
+        owner.changesHeld = new CompletableFuture<>();
+        owner.justWoken = true;
+        assertThat(sender.send(CHANGE).text()).isNotEqualTo(owner.id);
     }
 
     @Test

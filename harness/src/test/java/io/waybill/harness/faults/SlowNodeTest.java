@@ -1,10 +1,12 @@
 package io.waybill.harness.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
+import io.waybill.cli.Ports;
 import io.waybill.harness.faults.node.FaultyNode;
 import io.waybill.harness.faults.node.PlantedBug;
 import io.waybill.harness.faults.node.Slowdown;
@@ -12,10 +14,13 @@ import io.waybill.harness.http.Answer;
 import io.waybill.harness.http.Courier;
 import io.waybill.harness.http.Message;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,6 +59,27 @@ class SlowNodeTest {
 
         heal.run();
         await().atMost(IN_THE_END).until(() -> get(slow, "/readyz?min-weight=2").status() == 200);
+    }
+
+    @Test
+    void aNodeThatThawsNeverClaimsTheWeightThatItHadBefore() throws Exception {
+        LocalService node = cluster.leader();
+        // Nodes that have served for under 15 s are equally cold, and all keep their weights.
+        await().atMost(IN_THE_END)
+                .pollDelay(Duration.ofSeconds(25))
+                .until(() -> get(node, "/readyz?min-weight=50").status() == 200);
+
+        try (Socket check =
+                new Socket(InetAddress.ofLiteral(Ports.HOST), node.uri().getPort())) {
+            node.pause();
+            try {
+                check.getOutputStream().write("GET /readyz?min-weight=50 HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+                Thread.sleep(Duration.ofSeconds(3));
+            } finally {
+                node.resume();
+            }
+            assertThat(check.getInputStream()).asString(UTF_8).startsWith("HTTP/1.0 503");
+        }
     }
 
     @ParameterizedTest

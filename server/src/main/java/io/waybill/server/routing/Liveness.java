@@ -39,8 +39,8 @@ public final class Liveness implements AutoCloseable {
     private static final Duration LONGEST_ELECTION = Duration.ofSeconds(2);
     private static final Duration LONGEST_HOLD = Duration.ofSeconds(10);
 
-    /** Load balancers and clients have turned away from a node that has been unready for so long. */
-    private static final Duration UNTIL_AVOIDED = Duration.ofMillis(800);
+    /** Clients, and a load balancer that checks ten times a second, have turned away from a node that is unready for so long. */
+    private static final Duration UNTIL_AVOIDED = Duration.ofMillis(400);
 
     private static final Duration STORAGE_DOUBTED = Duration.ofSeconds(3);
 
@@ -74,7 +74,10 @@ public final class Liveness implements AutoCloseable {
     private volatile Supplier<Duration> storageSilence = () -> Duration.ZERO;
     private volatile @Nullable DryRun dryRun;
     private volatile Consumer<Predicate<String>> handOver = _ -> {};
-    private volatile long tickedAt = System.nanoTime();
+    /** The time of the tick before the last, since a tick judges only what had happened by the one before it. */
+    private volatile long judgedUntil = System.nanoTime();
+
+    private long tickedAt;
     private long ticksUntilHandover;
     private long ticksOutOfTouch;
     private long ticksDoubtingAlone;
@@ -109,6 +112,7 @@ public final class Liveness implements AutoCloseable {
 
     public void start() {
         tickedAt = System.nanoTime();
+        judgedUntil = tickedAt;
         messenger.answer(Messenger.Kind.PING, _ -> completedFuture(Wire.pack(new Report(state(), currentLoad()))));
         repeat(this::tick, TICK_MILLIS);
     }
@@ -228,13 +232,15 @@ public final class Liveness implements AutoCloseable {
                 .map(peer -> peer.getValue().load())
                 .toList();
         Load before = load;
-        load = share.tick(System.nanoTime(), own.serves(), meter.read(), others);
+        long now = System.nanoTime();
+        load = share.tick(now, own.serves(), meter.read(), others);
         if (load.weight() == 0 && before.weight() > 0) {
             LOG.warn(
                     "This node gives up its tables: its dry runs take {} ms, much longer than the others'",
                     delay(self).toMillis());
         }
-        tickedAt = System.nanoTime();
+        judgedUntil = tickedAt;
+        tickedAt = now;
     }
 
     private void handOverIfSlow() {
@@ -265,13 +271,13 @@ public final class Liveness implements AutoCloseable {
     }
 
     private Load currentLoad() {
-        long overdue = System.nanoTime() - tickedAt - Canary.TICK.toNanos();
+        long overdue = System.nanoTime() - judgedUntil - 2 * Canary.TICK.toNanos();
         return load.overdueBy(overdue);
     }
 
     private Load loadOf(String id) {
         Peer peer = peers.get(id);
-        return peer == null ? load : peer.load();
+        return peer == null ? currentLoad() : peer.load();
     }
 
     private void releaseWaiting(boolean inMinority) {
