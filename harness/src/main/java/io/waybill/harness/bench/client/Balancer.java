@@ -23,10 +23,12 @@ public final class Balancer implements AutoCloseable {
     /** As long as HAProxy's two checks and the pause between them. */
     private static final long CHECK_TIMEOUT_MILLIS = 820;
 
+    private record Waiter(URI node, CompletableFuture<Void> cut) {}
+
     private final List<URI> nodes;
     private final Set<URI> down = ConcurrentHashMap.newKeySet();
     private final Set<URI> slow = ConcurrentHashMap.newKeySet();
-    private final Map<CompletableFuture<Void>, URI> waiting = new ConcurrentHashMap<>();
+    private final Set<Waiter> waiting = ConcurrentHashMap.newKeySet();
     private final Connections checks;
     private volatile boolean closed;
 
@@ -46,12 +48,13 @@ public final class Balancer implements AutoCloseable {
         for (int left = nodes.size(); ; left--) {
             URI node = pick(worker);
             CompletableFuture<Void> cut = new CompletableFuture<>();
+            Waiter waiter = new Waiter(node, cut);
             Reply<T> answer;
-            waiting.put(cut, node);
+            waiting.add(waiter);
             try {
                 answer = request.apply(node, cut);
             } finally {
-                waiting.remove(cut);
+                waiting.remove(waiter);
             }
             if (answer.status() != 0
                     || !(cut.isDone() || answer.problem().contains("Connection refused"))
@@ -89,11 +92,9 @@ public final class Balancer implements AutoCloseable {
             if (isUp && reply.status() == 0) {
                 isUp = false;
                 down.add(node);
-                waiting.forEach((cut, at) -> {
-                    if (at.equals(node)) {
-                        cut.complete(null);
-                    }
-                });
+                waiting.stream()
+                        .filter(waiter -> waiter.node().equals(node))
+                        .forEach(waiter -> waiter.cut().complete(null));
             }
             sleepUninterruptibly(CHECK_INTERVAL);
         }

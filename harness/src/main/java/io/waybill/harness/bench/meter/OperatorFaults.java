@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 
-/** The faults that an operator applies. Each counts only if a node is seen to be out of service when it should. */
+/** The faults that an operator applies. Each counts only if a node is seen to be out of service when it should, or, if it is only slowed, to give up its tables meanwhile. */
 public record OperatorFaults(Run run, RunClock clock) {
     private static final long EVERY_MICROS = 100_000;
     private static final double TOLERANCE_SECONDS = 3;
@@ -59,7 +59,7 @@ public record OperatorFaults(Run run, RunClock clock) {
                             .max(Comparator.comparingDouble(absence -> absence.to() - absence.from()))
                             .map(absence -> new Outage(
                                     fault,
-                                    absence.from(),
+                                    fault.action().onlySlows() ? fault.atSeconds() : absence.from(),
                                     ids.getOrDefault(
                                             absence.node().toString(),
                                             absence.node().getAuthority()),
@@ -70,6 +70,10 @@ public record OperatorFaults(Run run, RunClock clock) {
     }
 
     private boolean fits(Absence absence, Fault fault) {
+        if (fault.action().onlySlows()) {
+            return absence.from() >= fault.atSeconds() - TOLERANCE_SECONDS
+                    && absence.from() < fault.atSeconds() + fault.forSeconds();
+        }
         double end = Math.min(
                 absence.from() + fault.forSeconds() * 0.8, run.workload().durationSeconds());
         return Math.abs(absence.from() - fault.atSeconds()) <= TOLERANCE_SECONDS && absence.to() >= end;
@@ -83,7 +87,7 @@ public record OperatorFaults(Run run, RunClock clock) {
         boolean absent = false;
         for (long at = 0; at < end; at = Math.max(at + EVERY_MICROS, clock.micros())) {
             clock.sleepUntil(at);
-            boolean ready = ClusterMeter.ask(courier, node, Message.of("GET", "/readyz"))
+            boolean ready = ClusterMeter.ask(courier, node, Message.of("GET", "/readyz?min-weight=1"))
                     .succeeded();
             if (ready && absent) {
                 absences.add(new Absence(node, lastReady / 1e6, at / 1e6));

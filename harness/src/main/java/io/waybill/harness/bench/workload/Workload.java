@@ -33,7 +33,12 @@ public record Workload(
             STARVE,
             SLOW_STORAGE,
             SLOW_DISK,
-            STOP
+            STOP;
+
+            /** Whether its victim goes on serving. */
+            public boolean onlySlows() {
+                return this == STUTTER || this == STARVE || this == SLOW_STORAGE || this == SLOW_DISK;
+            }
         }
 
         public enum Target {
