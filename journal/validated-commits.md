@@ -121,4 +121,7 @@ That was safe, but a job that retries on `ValidationException` no longer did.
 | Judge the files exactly as a 409's | Not enough. A 409 lets a writer keep a file that it removes and adds again, since it will retry. This refusal is final |
 | Require that no note knows a file, and that the branch's census lacks it | Chosen. It is stricter than the 409 that 6335daf gave, and costs no read that the commit had not made |
 
-As after a 409, a file that only another ref has had for over a day is not seen.
+That did not see a file which only another ref had held for over a day. `ValidatedCommitsTest` showed a 400 for the file of a tag, and of a branch.
+So the census now suffices only where the branch is the table's one ref, and an old table with more says "cannot tell". A census of every ref had
+[failed before](refusals-and-live-files.md). The price is that a conflict on such a table is no `ValidationException`, and leaves its files as orphans.
+As after a 409, a file that only an old or a staged snapshot has had for over a day is still not seen.

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
@@ -88,6 +89,39 @@ class ValidatedCommitsTest {
 
         assertThat(TestCatalog.text(reply)).contains("CannotTellException", Checks.FAILED, again.location());
         Lake.assertHolds(table, live);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConflictInvitesNoCleanUpOfAFileThatOnlyAnotherRefHasHeldForOverADay(boolean isTag) {
+        create(2);
+        DataFile again = append(0);
+        long holder = table.currentSnapshot().snapshotId();
+        ManageSnapshots refs = table.manageSnapshots();
+        (isTag ? refs.createTag("kept", holder) : refs.createBranch("kept", holder)).commit();
+        table.newDelete().deleteFile(again).commit();
+        live.remove(again);
+        catalog.advance(Duration.ofHours(25));
+        fresh = again;
+        ObjectNode commit = copyOnWrite();
+        appendQuietly(0);
+
+        Reply reply = send(commit);
+
+        assertThat(TestCatalog.text(reply)).contains("CannotTellException", Checks.FAILED);
+        Lake.assertHolds(table, live);
+    }
+
+    @Test
+    void aConflictOnANewTableWithATagIsCalledInvalid() {
+        create(2);
+        table.manageSnapshots()
+                .createTag("kept", table.currentSnapshot().snapshotId())
+                .commit();
+        ObjectNode commit = copyOnWrite();
+        DataFile rival = appendQuietly(0);
+
+        assertInvalid(send(commit), "Found conflicting files", rival);
     }
 
     @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
@@ -15,6 +16,7 @@ import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Run;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.Runs;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -310,10 +313,11 @@ public final class Repeats {
                 FileGuard.requireUnseen(
                         table, files.added(), followsConflict ? Refusal.conflict("The commit has failed") : otherwise);
                 if (otherwise.isFailedValidation()) {
-                    // A 409 would end in the same clean-up, once the writer had validated, so the branch's census
-                    // decides.
                     requireNoneLive(table, head, files.added(), otherwise, ledger.now());
-                } else if (!followsConflict && !files.added().isEmpty()) {
+                }
+                // A branch's census shows nothing of what another ref holds.
+                boolean censusSuffices = otherwise.isFailedValidation() && hasOneRef(table, ledger);
+                if (!censusSuffices && !followsConflict && !files.added().isEmpty()) {
                     FileGuard.requireAllNoted(table, otherwise, ledger);
                 }
             } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
@@ -325,6 +329,13 @@ public final class Repeats {
             FileGuard.requireUnseen(table, statisticsFiles, otherwise);
             FileGuard.requireAllNoted(table, otherwise, ledger);
         }
+    }
+
+    private static boolean hasOneRef(Lineage table, Ledger ledger) {
+        Packer refs = RowKind.REF.of(table.tableId());
+        AtomicInteger seen = new AtomicInteger();
+        ledger.rows().scan(refs.pack(), refs.packEnd(), (_, _) -> seen.incrementAndGet() < 2);
+        return seen.get() == 1;
     }
 
     /**
