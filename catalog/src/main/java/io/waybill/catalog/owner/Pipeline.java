@@ -150,7 +150,8 @@ public final class Pipeline {
             Writer writer = new Writer(
                     commit.caller().client(),
                     commit.changes().getFirst().change().snapshotId(),
-                    outlooks.stream().allMatch(Attempt.Outlook.MOVABLE::equals));
+                    outlooks.stream().allMatch(Attempt.Outlook.MOVABLE::equals),
+                    commit.changes().getFirst().change().validatedTo());
             try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Attempt.Outlook.DOOMED));
                     Step step = attempt.step()) {
                 attempts.add(step);

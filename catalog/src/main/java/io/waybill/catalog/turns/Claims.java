@@ -105,10 +105,10 @@ final class Claims {
         update(table, client, it -> it.owing(it.owed + 1, it.justLanded, deadline));
     }
 
-    synchronized void granted(TableIdentifier table, String client, Duration length) {
+    synchronized void granted(TableIdentifier table, String client, Duration length, TurnKind kind) {
         long now = platform.nanoTime();
         update(table, client, it -> {
-            Pace pace = it.pace.afterGrant(it.loss.writer, now, length);
+            Pace pace = it.pace.afterGrant(it.loss.writer, now, length, kind);
             return new Claim(it.loss, it.notedMillis, length.isZero() ? it.since : now, pace, it.owed, false, null);
         });
     }

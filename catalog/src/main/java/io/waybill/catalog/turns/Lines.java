@@ -24,15 +24,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A table has at most one turn at a time, and a turn starts only when no commit is running there. Commits by others
  * wait out a turn and then go together, and the next turn starts when they are done. It goes to the client that has
  * been longest without one, and to that client's newest load, which is the furthest from its timeout. A turn that lapses
- * unused while appends wait puts its table in <em>debt</em>, which time pays off, and a table that is deep in debt gives
- * no turns. A table has a line only while something is happening on it.
+ * unused while appends wait puts its table in <em>debt</em>, which time pays off. A table that is deep in debt for one
+ * {@link TurnKind} gives no turns of that kind. A table has a line only while something is happening on it.
  */
 final class Lines {
-    /** Turns that lapse may stall a table for a tenth of the time, and for three seconds in a row. */
-    private static final int DEBT_PER_STALL = 10;
-
+    /** Plain turns that lapse may stall a table for three seconds in a row. */
     private static final Duration MAX_DEBT = Duration.ofSeconds(30);
-    private static final int MAX_TABLES_IN_DEBT = 10_000;
+
+    private static final int MAX_ACCOUNTS = 10_000;
 
     /** A transaction whose tables are never all free goes ahead after this many turns, and spoils one. */
     private static final int MAX_TURNS_WAITED = 4;
@@ -46,13 +45,19 @@ final class Lines {
 
     private final Platform platform;
     private final Map<TableIdentifier, Line> lines = new HashMap<>();
-    private final Cache<TableIdentifier, Long> inDebtUntil =
-            CacheBuilder.newBuilder().maximumSize(MAX_TABLES_IN_DEBT).build();
+    private final Cache<Account, Long> inDebtUntil =
+            CacheBuilder.newBuilder().maximumSize(MAX_ACCOUNTS).build();
     /** A node that has timed no turn guesses long, since a turn that is too short costs a writer one of its few retries. */
     private volatile long typicalTurnNanos = Duration.ofMillis(500).toNanos();
 
     /** @param since when the client last had a turn, or first lost; the earliest goes first */
-    record Wish(Writer holder, Duration length, long since) {}
+    record Wish(Writer holder, Duration length, TurnKind kind, long since) {
+        Wish lasting(Duration other) {
+            return new Wish(holder, other, kind, since);
+        }
+    }
+
+    private record Account(TableIdentifier table, TurnKind kind) {}
 
     private record Entrant(
             List<TableIdentifier> tables, Writer writer, CompletableFuture<Void> admitted, int turnsWaited) {
@@ -83,7 +88,7 @@ final class Lines {
     }
 
     private static final class Turn {
-        final Wish wish;
+        Wish wish;
         final CompletableFuture<Boolean> granted = new CompletableFuture<>();
         CompletableFuture<Void> timer = NOW;
         int timersStopped;
@@ -137,24 +142,30 @@ final class Lines {
     }
 
     /**
-     * Starts the client's turns on these tables again, with this length. Returns the tables on which it has one.
+     * Starts the client's turns on these tables again, as now wished. Returns the tables on which it has one.
      *
      * @param usable false while its load still waits, so that a lapse is not its doing and adds no debt
      */
-    synchronized List<TableIdentifier> renew(
-            List<TableIdentifier> tables, String client, Duration length, boolean usable) {
+    synchronized List<TableIdentifier> renew(List<TableIdentifier> tables, Wish wish, boolean usable) {
+        String client = wish.holder.client();
         List<TableIdentifier> held =
                 tables.stream().filter(table -> isHeldBy(table, client)).toList();
         for (TableIdentifier table : held) {
             Line line = lineOf(table);
-            start(table, line, requireNonNull(line.current), length, usable);
+            Turn turn = requireNonNull(line.current);
+            turn.wish = new Wish(turn.wish.holder, wish.length, wish.kind, turn.wish.since);
+            start(table, line, turn, usable);
         }
         return held;
     }
 
     /** Takes back what a lapsed turn cost the table, since its writer was only slow. */
-    synchronized void forgive(TableIdentifier table, Duration length) {
-        inDebtUntil.put(table, platform.nanoTime() + debt(table) - DEBT_PER_STALL * length.toNanos());
+    synchronized void forgive(TableIdentifier table, Pace.Grant turn) {
+        addDebt(new Account(table, turn.kind()), turn.length().negated());
+    }
+
+    synchronized boolean canAfford(TableIdentifier table, TurnKind kind) {
+        return debt(new Account(table, kind)) < MAX_DEBT.toNanos();
     }
 
     synchronized boolean isHeldBy(TableIdentifier table, String client) {
@@ -168,7 +179,9 @@ final class Lines {
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
         if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
-            typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
+            if (line.current.wish.kind != TurnKind.LONG_VALIDATION) {
+                typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
+            }
             line.current.stopTimer();
             reopen(table, line);
         }
@@ -196,13 +209,13 @@ final class Lines {
         }
     }
 
-    private void start(TableIdentifier table, Line line, Turn turn, Duration length, boolean usable) {
+    private void start(TableIdentifier table, Line line, Turn turn, boolean usable) {
         line.current = turn;
         turn.startNanos = platform.nanoTime();
-        startTimer(turn, length, () -> {
+        startTimer(turn, turn.wish.length, () -> {
             // Of the strict commits that waited only one could have landed, and it does so now.
             if (usable && line.heldCommits.stream().anyMatch(it -> it.writer.movable())) {
-                inDebtUntil.put(table, platform.nanoTime() + debt(table) + DEBT_PER_STALL * length.toNanos());
+                addDebt(new Account(table, turn.wish.kind), turn.wish.length);
             }
             reopen(table, line);
         });
@@ -219,10 +232,10 @@ final class Lines {
         while (line.current == null && line.runningCommits == 0 && !line.waiting.isEmpty()) {
             Turn next = Collections.min(line.waiting.reversed(), Comparator.comparingLong(turn -> turn.since));
             line.waiting.remove(next);
-            boolean granted = debt(table) < MAX_DEBT.toNanos();
+            boolean granted = canAfford(table, next.wish.kind);
             next.stopTimer();
             if (next.granted.complete(granted) && granted) {
-                start(table, line, next, next.wish.length, false);
+                start(table, line, next, false);
                 moveSiblings(line, next);
             }
         }
@@ -277,8 +290,12 @@ final class Lines {
         return lines.computeIfAbsent(table, _ -> new Line(platform.nanoTime()));
     }
 
-    private long debt(TableIdentifier table) {
-        Long until = inDebtUntil.getIfPresent(table);
+    private void addDebt(Account account, Duration stall) {
+        inDebtUntil.put(account, platform.nanoTime() + debt(account) + account.kind.debtNanos(stall));
+    }
+
+    private long debt(Account account) {
+        Long until = inDebtUntil.getIfPresent(account);
         return until == null ? 0 : Math.max(0, until - platform.nanoTime());
     }
 

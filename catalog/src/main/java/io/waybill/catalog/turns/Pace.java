@@ -19,7 +19,7 @@ record Pace(Duration need, boolean retries, @Nullable Grant lastTurn) {
     /** The most that is risked on a writer which may never come back. */
     private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
 
-    record Grant(Writer holder, long atNanos, Duration length) {}
+    record Grant(Writer holder, long atNanos, Duration length, TurnKind kind) {}
 
     /**
      * A commit as it arrives.
@@ -28,35 +28,46 @@ record Pace(Duration need, boolean retries, @Nullable Grant lastTurn) {
      */
     record Arrival(Writer writer, boolean isTransaction, long atNanos, Duration sinceLoad) {}
 
-    /** Twice the need, to allow for slow storage, or zero if the writer would be too late anyway. */
-    Duration nextTurn(Duration shortest) {
-        Duration longest = retries ? LONGEST : LONGEST_FIRST;
-        return need.compareTo(longest) > 0
-                ? Duration.ZERO
-                : Comparators.min(Comparators.max(shortest, need.multipliedBy(2)), longest);
+    /** What the writer is expected to take and a margin for slow storage, or zero if it would be too late anyway. */
+    Duration nextTurn(Duration shortest, Revalidations.Forecast forecast) {
+        Duration risked = retries ? LONGEST : LONGEST_FIRST;
+        Duration expected = need.plus(forecast.reading());
+        // A long validation grows with each attempt, so its first turn is its cheapest, and may be its only chance.
+        boolean isRisky = need.compareTo(risked) > 0 && forecast.kind() != TurnKind.LONG_VALIDATION;
+        if (isRisky || expected.compareTo(LONGEST) > 0) {
+            return Duration.ZERO;
+        }
+        // Many reads vary less than a few.
+        Duration ample = forecast.reading().compareTo(need) > 0
+                ? expected.plus(expected.dividedBy(2))
+                : Comparators.min(need.multipliedBy(2), risked).plus(forecast.reading());
+        return Comparators.max(Comparators.min(shortest, risked), Comparators.min(ample, LONGEST));
     }
 
-    Pace afterGrant(Writer holder, long nowNanos, Duration length) {
-        return new Pace(need, retries, new Grant(holder, nowNanos, length));
+    Pace afterGrant(Writer holder, long nowNanos, Duration length, TurnKind kind) {
+        return new Pace(need, retries, new Grant(holder, nowNanos, length, kind));
     }
 
-    /** The need is at least the turn that it had, since a writer may load several times for each attempt. */
+    /**
+     * The need is at least the turn that it had, since a writer may load several times for each attempt. A validating
+     * retry is timed by its snapshot, and its long turn says nothing of its client's next commit.
+     */
     Pace afterLoss(Arrival commit) {
-        return lastTurn == null
-                ? new Pace(took(commit), retries, null)
-                : new Pace(Comparators.max(took(commit), lastTurn.length), true, null);
+        Duration least = lastTurn != null && lastTurn.kind == TurnKind.PLAIN ? lastTurn.length : Duration.ZERO;
+        return new Pace(Comparators.max(took(commit), least), retries || lastTurn != null, null);
     }
 
-    /** The length of the last turn, if this commit was too late for it and would have been in time in the longest. */
-    Duration overrunBy(Arrival commit) {
+    /** The last turn, if this commit was too late for it and would have been in time in the longest. */
+    @Nullable
+    Grant overrunBy(Arrival commit) {
         Duration took = took(commit);
         return lastTurn != null && took.compareTo(lastTurn.length) >= 0 && took.compareTo(LONGEST) < 0
-                ? lastTurn.length
-                : Duration.ZERO;
+                ? lastTurn
+                : null;
     }
 
     /** A retry that is known by its snapshot began with its turn. So did a transaction, which loads as it goes. */
-    private Duration took(Arrival commit) {
+    Duration took(Arrival commit) {
         Long snapshotId = commit.writer.snapshotId();
         return lastTurn != null
                         && (commit.isTransaction

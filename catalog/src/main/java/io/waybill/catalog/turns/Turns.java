@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
@@ -27,8 +28,9 @@ import org.apache.iceberg.catalog.TableIdentifier;
  * next load until its commit is queued or a bounded time has passed. Loads call {@link #beforeLoad} and commits call
  * {@link #pass}, each on its request's thread, which may block there.
  *
- * <p>{@link Claims} says who is owed a turn, {@link Pace} how long it is, and {@link Lines} who has one and who waits. A
- * table gives one turn at a time, and a load waits only if it is owed one. Turns serve only fairness, so one that is
+ * <p>{@link Claims} says who is owed a turn, {@link Pace} and {@link Revalidations} how long it is,
+ * and {@link Lines} who has one and who waits. A table
+ * gives one turn at a time, and a load waits only if it is owed one. Turns serve only fairness, so one that is
  * lost or spoiled costs a retry.
  */
 public final class Turns {
@@ -47,6 +49,7 @@ public final class Turns {
     private final Borrower borrower;
     private final Lines lines;
     private final Claims claims;
+    private final Revalidations revalidations;
     /** When each client last loaded each table, unless it has committed there since. */
     private final Cache<Claimant, Long> loadedAt =
             CacheBuilder.newBuilder().maximumSize(MAX_LOADS_KEPT).build();
@@ -77,6 +80,9 @@ public final class Turns {
          * since it may be for another of its commits.
          */
         public void lost() {
+            if (tables.size() == 1) {
+                revalidations.lost(tables.getFirst(), commit, platform.nanoTime());
+            }
             claims.lost(tables, commit);
             lost = true;
             leave();
@@ -105,11 +111,13 @@ public final class Turns {
         }
     }
 
-    public Turns(Ledger ledger, Borrower borrower, Platform platform) {
+    /** @param typicalRead how long storage has lately taken to return a small file */
+    public Turns(Ledger ledger, Borrower borrower, Platform platform, Supplier<Duration> typicalRead) {
         this.platform = platform;
         this.borrower = borrower;
         this.lines = new Lines(platform);
         this.claims = new Claims(ledger, platform);
+        this.revalidations = new Revalidations(ledger, typicalRead);
     }
 
     /**
@@ -123,7 +131,7 @@ public final class Turns {
         for (TableIdentifier table : tables) {
             Claims.Claim claim = claims.of(table, commit.writer().client());
             if (claim != null && claim.loss().writer().covers(writer)) {
-                lines.forgive(table, claim.pace().overrunBy(commit));
+                Optional.ofNullable(claim.pace().overrunBy(commit)).ifPresent(turn -> lines.forgive(table, turn));
             }
         }
         List<TableIdentifier> entered = doomed ? List.of() : tables;
@@ -149,6 +157,9 @@ public final class Turns {
         }
         if (claim != null && !lines.isHeldBy(table, client)) {
             redeem(table, claim);
+            if (claim.takesTurn()) {
+                revalidations.retrying(table, claim.loss().writer(), platform.nanoTime());
+            }
         }
         loadedAt.put(new Claimant(table, client), platform.nanoTime());
         if (!host.equals(client)) {
@@ -159,7 +170,7 @@ public final class Turns {
     /** A commit on a connection that has not loaded its tables, as each of DuckDB's is, counts as its host's. */
     private Pace.Arrival arrivalOf(List<TableIdentifier> tables, Writer sender) {
         Writer writer = firstLoad(tables, sender).isPresent() ? sender : sender.onAnyConnection();
-        Optional<Long> began = firstLoad(tables, writer);
+        Optional<Long> began = revalidations.startOf(tables.getFirst(), writer).or(() -> firstLoad(tables, writer));
         long now = platform.nanoTime();
         return new Pace.Arrival(writer, tables.size() > 1, now, Duration.ofNanos(now - began.orElse(now)));
     }
@@ -172,28 +183,43 @@ public final class Turns {
     }
 
     private void redeem(TableIdentifier table, Claims.Claim claim) {
-        Writer loser = claim.loss().writer();
-        String client = loser.client();
+        String client = claim.loss().writer().client();
         List<TableIdentifier> tables = claim.takesTurn() ? claim.loss().tables() : List.of(table);
         // Always in the same order, so that two transactions seldom wait for each other.
         List<TableIdentifier> owed = tables.stream()
                 .sorted(Comparator.comparing(Names::key, Arrays::compareUnsigned))
                 .filter(each -> claims.redeem(each, client))
                 .toList();
-        Duration length = claim.pace().nextTurn(shortestFor(tables.size()));
-        if (length.isZero()) {
-            owed.forEach(each -> claims.granted(each, client, length));
+        Lines.Wish first = wishOf(claim, table, tables.size());
+        if (first.length().isZero() || owed.stream().noneMatch(each -> lines.canAfford(each, first.kind()))) {
+            grant(owed, first.lasting(Duration.ZERO));
             return;
         }
         long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
-        List<TableIdentifier> taken = takeTogether(owed, new Lines.Wish(loser, length, claim.since()), deadline);
+        List<TableIdentifier> taken = takeTogether(owed, first, deadline);
+        // The commits that landed during its wait have given it more to read.
+        Lines.Wish wish = wishOf(claim, table, tables.size());
         if (Waits.abandoned().isDone()) {
             // Its client may only have timed it out, and be about to send it again.
             taken.forEach(each -> lines.giveUp(each, client));
             owed.forEach(each -> claims.refund(each, client, deadline));
+        } else if (wish.length().isZero() || !taken.stream().allMatch(each -> lines.canAfford(each, wish.kind()))) {
+            taken.forEach(each -> lines.giveUp(each, client));
+            grant(taken, wish.lasting(Duration.ZERO));
         } else {
-            lines.renew(taken, client, length, true).forEach(each -> claims.granted(each, client, length));
+            grant(lines.renew(taken, wish, true), wish);
         }
+    }
+
+    private void grant(List<TableIdentifier> tables, Lines.Wish turn) {
+        tables.forEach(table -> claims.granted(table, turn.holder().client(), turn.length(), turn.kind()));
+    }
+
+    private Lines.Wish wishOf(Claims.Claim claim, TableIdentifier table, int tables) {
+        Writer loser = claim.loss().writer();
+        Revalidations.Forecast forecast = revalidations.forecast(table, loser);
+        return new Lines.Wish(
+                loser, claim.pace().nextTurn(shortestFor(tables), forecast), forecast.kind(), claim.since());
     }
 
     /**
@@ -222,11 +248,10 @@ public final class Turns {
                     wanted.remove(table);
                 }
             }
-            Duration longer = Comparators.min(wish.length().multipliedBy(2), Pace.LONGEST);
-            if (lines.renew(wanted, client, longer, false).size() == wanted.size()) {
+            wish = wish.lasting(Comparators.min(wish.length().multipliedBy(2), Pace.LONGEST));
+            if (lines.renew(wanted, wish, false).size() == wanted.size()) {
                 return wanted;
             }
-            wish = new Lines.Wish(wish.holder(), longer, wish.since());
         }
     }
 

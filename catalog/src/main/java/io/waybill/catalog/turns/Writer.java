@@ -9,8 +9,17 @@ import org.jspecify.annotations.Nullable;
  * @param client the name that it gave, or else its connection as {@code host:port}
  * @param snapshotId which Iceberg's Java library keeps when it retries
  * @param movable whether the commit would be rebased, and so has no use for a turn unless it has lost one itself
+ * @param validatedTo its snapshot's parent, if a retry may validate each snapshot after that one
  */
-public record Writer(String client, @Nullable Long snapshotId, boolean movable) {
+public record Writer(
+        String client,
+        @Nullable Long snapshotId,
+        boolean movable,
+        @Nullable Long validatedTo) {
+    Writer(String client, @Nullable Long snapshotId, boolean movable) {
+        this(client, snapshotId, movable, null);
+    }
+
     /** The client that stands for all connections from one host. A name without a port stands for itself. */
     static String hostOf(String client) {
         int port = client.lastIndexOf(':');
@@ -18,7 +27,7 @@ public record Writer(String client, @Nullable Long snapshotId, boolean movable) 
     }
 
     Writer onAnyConnection() {
-        return new Writer(hostOf(client), snapshotId, movable);
+        return new Writer(hostOf(client), snapshotId, movable, validatedTo);
     }
 
     /** Whether a commit may use the turn that this writer lost a race for. */

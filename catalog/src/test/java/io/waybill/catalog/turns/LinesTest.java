@@ -96,7 +96,7 @@ class LinesTest {
         int granted = 0;
         while (granted < 10 && take(A).join()) {
             granted++;
-            var _ = lines.renew(List.of(A), STRICT.client(), Duration.ofSeconds(1), true);
+            var _ = lines.renew(List.of(A), wish(STRICT, 0), true);
             var _ = lines.enter(List.of(A), new Writer("rival", 3L, movable));
             clock.advance(Duration.ofSeconds(1));
             lines.leave(A);
@@ -107,7 +107,7 @@ class LinesTest {
     @Test
     void aLoadWaitsOutTheLongestTurn() {
         var _ = take(A);
-        var _ = lines.renew(List.of(A), STRICT.client(), Pace.LONGEST, true);
+        var _ = lines.renew(List.of(A), wish(STRICT, 0).lasting(Pace.LONGEST), true);
         CompletableFuture<Boolean> next = take(A, new Writer("rival", 3L, false), 1);
 
         clock.advance(Pace.LONGEST.minusMillis(1));
@@ -121,6 +121,10 @@ class LinesTest {
     }
 
     private CompletableFuture<Boolean> take(TableIdentifier table, Writer writer, long since) {
-        return lines.take(table, new Lines.Wish(writer, Duration.ofSeconds(1), since), Duration.ofSeconds(20));
+        return lines.take(table, wish(writer, since), Duration.ofSeconds(20));
+    }
+
+    private static Lines.Wish wish(Writer writer, long since) {
+        return new Lines.Wish(writer, Duration.ofSeconds(1), TurnKind.PLAIN, since);
     }
 }

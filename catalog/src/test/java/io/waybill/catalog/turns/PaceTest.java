@@ -13,7 +13,7 @@ class PaceTest {
     private static final Duration TURN = Duration.ofMillis(150);
     private static final Duration LATER = Duration.ofSeconds(2);
 
-    private final Pace granted = Pace.UNKNOWN.afterGrant(FIRST, 0, TURN);
+    private final Pace granted = Pace.UNKNOWN.afterGrant(FIRST, 0, TURN, TurnKind.PLAIN);
 
     @Test
     void aWriterThatComesBackLateShowsWhatItNeeds() {
@@ -30,10 +30,17 @@ class PaceTest {
         assertThat(granted.afterLoss(late(SECOND, Duration.ZERO)).need()).isEqualTo(TURN);
     }
 
+    @Test
+    void anAbandonedValidationDoesNotLengthenTheNextCommitsTurn() {
+        Pace abandoned = Pace.UNKNOWN.afterGrant(FIRST, 0, LATER, TurnKind.LONG_VALIDATION);
+
+        assertThat(abandoned.afterLoss(late(SECOND, TURN)).need()).isEqualTo(TURN);
+    }
+
     @ParameterizedTest
     @CsvSource({"10,false,150", "300,false,600", "900,false,1000", "1100,false,0", "1100,true,2200", "5100,true,0"})
     void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean retries, long turn) {
-        assertThat(new Pace(Duration.ofMillis(need), retries, null).nextTurn(TURN))
+        assertThat(new Pace(Duration.ofMillis(need), retries, null).nextTurn(TURN, Revalidations.Forecast.NONE))
                 .hasMillis(turn);
     }
 

@@ -28,6 +28,11 @@ public interface Change {
         return null;
     }
 
+    /** That snapshot's parent, if the writer's retry may read storage for each snapshot that has landed after it. */
+    default @Nullable Long validatedTo() {
+        return null;
+    }
+
     /** The snapshots that it adds, in order. */
     default List<Addition> additions() {
         return List.of();

@@ -143,6 +143,13 @@ public final class StandardCommit implements Change {
     }
 
     @Override
+    public @Nullable Long validatedTo() {
+        SnapshotInfo first =
+                sent.isEmpty() ? null : sent.firstEntry().getValue().sent();
+        return first != null && WriteKind.mayReadEachSnapshot(first) ? first.parentId() : null;
+    }
+
+    @Override
     public List<Addition> additions() {
         return sent.values().stream()
                 .map(snapshot ->

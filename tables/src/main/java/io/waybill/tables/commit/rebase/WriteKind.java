@@ -76,6 +76,12 @@ public enum WriteKind {
         return hasAny(summary, SPARK_STATEMENTS) || hasAny(summary, SEARCHED_HISTORY);
     }
 
+    /** Whether a retry may look into every append since its start, as the validation of Iceberg's Java library does. */
+    public static boolean mayReadEachSnapshot(SnapshotInfo snapshot) {
+        WriteKind kind = of(snapshot, false);
+        return (kind == ROW_LEVEL || kind == OPAQUE) && snapshot.summary().containsKey("iceberg-version");
+    }
+
     public boolean isAppend() {
         return this == BLIND_APPEND || this == UNPROVEN_APPEND;
     }
