@@ -54,7 +54,4 @@ Iceberg's own provider renews through one address, so Waybill's Java client brin
 No key expires in under 15 minutes, so the tests put a proxy before STS that hands out one dead key. A client then works only if it renews.
 That MinIO refuses a real key after its expiry has not been waited for.
 
-## Remote signing is not built
-
-It would be a second `Mechanism` over the same `Permit`. Check two things on each store first: that an unsigned `x-amz-copy-source` cannot turn a signed PUT into a
-copy from another table, and that the signature binds a bulk deletion's body.
+Remote signing is a second `Mechanism` over the same `Permit`: see remote-signing.md.

@@ -29,13 +29,13 @@ from pyiceberg.table.snapshots import Snapshot, SnapshotLogEntry
 from pyiceberg.table.update import AssertCreate, TableRequirement, TableUpdate
 from pyiceberg.table.update.schema import UpdateSchema
 from pyiceberg.table.update.snapshot import ManageSnapshots
-from pyiceberg.typedef import EMPTY_DICT, Identifier
+from pyiceberg.typedef import EMPTY_DICT, Identifier, Properties
 from requests import HTTPError, Request, Session
 from tenacity import retry
 
 from waybill import append
 from waybill.branches import asserting_refs, without_idle_rollback
-from waybill.resender import ForkSafeAdapter, Patience, Resender, rebasing, stating
+from waybill.resender import rebasing, resend_through, stating
 from waybill.transaction import STEPS, WRITER, WaybillCreateTransaction, WaybillTransaction
 from waybill.version import Version
 
@@ -333,11 +333,13 @@ class WaybillCatalog(RestCatalog):
     def _config_headers(self, session: Session) -> None:
         # The first thing done to a new session, so even its token request can reach any node.
         super()._config_headers(session)
-        for scheme in ("http://", "https://"):
-            session.mount(scheme, ForkSafeAdapter())
-        resender = Resender(session, self._nodes, Patience.of(self.properties))
-        for node in self._nodes:
-            session.mount(node + "/", resender)
+        resend_through(session, self._nodes, self.properties)
+
+    def _load_file_io(self, properties: Properties = EMPTY_DICT, location: str | None = None) -> FileIO:
+        if properties.get("s3.signer") == "S3V4RestSigner":
+            signing = {"py-io-impl": "waybill.signing.SigningFileIO", "waybill.nodes": ",".join(self._nodes)}
+            properties = {**properties, **signing}
+        return super()._load_file_io(properties, location)
 
     def _response_to_table(self, identifier_tuple: tuple[str, ...], table_response: TableResponse) -> Table:
         table = super()._response_to_table(identifier_tuple, table_response)

@@ -6,6 +6,7 @@ import json
 import logging
 import os
 import random
+import re
 import secrets
 import time
 import uuid
@@ -27,6 +28,7 @@ REPLAYED = "Waybill-Replayed"
 INTENT = "Waybill-Intent"
 
 _OUTSIDE_TIMEOUT = 30
+_SIGNER = re.compile(r"^/v1/namespaces/[^/]+/tables/[^/]+/sign(\?|$)")
 _MAX_INTENT_LENGTH = 512
 _log = logging.getLogger("waybill")
 _rebase = ContextVar("waybill_rebase", default=False)
@@ -121,7 +123,8 @@ class Resender(ForkSafeAdapter):
     def send(self, request: PreparedRequest, *args: Any, **options: Any) -> Response:
         url = str(request.url)
         path = url.removeprefix(next(node for node in self._nodes if url.lower().startswith(node.lower() + "/")))
-        is_change = request.method in ("POST", "DELETE") and not path.startswith("/v1/oauth/")
+        signs = _SIGNER.search(path) is not None
+        is_change = request.method in ("POST", "DELETE") and not signs and not path.startswith("/v1/oauth/")
         if CLIENT in request.headers:
             # Forked workers inherit one name, and under it they would use up each other's turns.
             request.headers[CLIENT] = f"{request.headers[CLIENT]!s}-{os.getpid()}"
@@ -143,7 +146,8 @@ class Resender(ForkSafeAdapter):
                 raise answer
             if isinstance(answer, Response) and _is_final(answer):
                 # PyIceberg would log in and then send the change under a new key.
-                if is_change and answer.status_code == 419 and renewed_after < unanswered and self._log_in(request):
+                token_ended = answer.status_code == 401 if signs else is_change and answer.status_code == 419
+                if token_ended and renewed_after < unanswered and self._log_in(request):
                     renewed_after = unanswered
                     continue
                 if is_change and not _tells_outcome(answer, request, was_resent=unanswered > 0):
@@ -204,6 +208,15 @@ class Resender(ForkSafeAdapter):
         except RequestException as failure:
             return failure
         return response
+
+
+def resend_through(session: Session, nodes: list[str], properties: Mapping[str, Any]) -> None:
+    """Lets any of these nodes answer a request that the session sends to one of them."""
+    for scheme in ("http://", "https://"):
+        session.mount(scheme, ForkSafeAdapter())
+    resender = Resender(session, nodes, Patience.of(properties))
+    for node in nodes:
+        session.mount(node + "/", resender)
 
 
 def _is_final(response: Response) -> bool:

@@ -34,6 +34,7 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
     private static final String REFRESH_ENDPOINT = "client.refresh-credentials-endpoint";
 
     private static final String PROVIDER = "client.credentials-provider";
+    private static final String CLIENT_FACTORY = "s3.client-factory-impl";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Sender sender;
@@ -97,15 +98,19 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
         Map<String, String> all = new HashMap<>(properties);
         all.keySet().removeIf(DelegatedStorage::isKey);
         all.putAll(config);
+        String nodes = sender.nodes().seeds().stream().map(URI::toString).collect(Collectors.joining(","));
         if (config.containsKey(REFRESH_ENDPOINT)) {
             Map.copyOf(all).forEach((name, value) -> all.put(PROVIDER + "." + name, value));
             all.keySet().removeIf(DelegatedStorage::isKey);
             // It is named in text, so that applications without Amazon's SDK never load it.
             all.put(PROVIDER, "io.waybill.client.VendedKeys");
             all.put(PROVIDER + "." + VendedKeys.ENDPOINT, config.get(REFRESH_ENDPOINT));
-            all.put(
-                    PROVIDER + "." + VendedKeys.NODES,
-                    sender.nodes().seeds().stream().map(URI::toString).collect(Collectors.joining(",")));
+            all.put(PROVIDER + "." + VendedKeys.NODES, nodes);
+        } else if (config.containsKey(RemoteSigning.ENDPOINT)
+                && !all.containsKey(CLIENT_FACTORY)
+                && !all.containsKey("client.factory")) {
+            all.put(CLIENT_FACTORY, "io.waybill.client.RemoteSigning");
+            all.put(CatalogProperties.URI, nodes);
         }
         all.put("init-creation-stacktrace", "false");
         return CatalogUtil.loadFileIO(

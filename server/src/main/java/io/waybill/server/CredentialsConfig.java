@@ -6,15 +6,20 @@ import com.google.common.base.Splitter;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.credentials.NamespaceSetting;
+import io.waybill.server.credentials.Signing;
+import io.waybill.server.credentials.Terms;
 import io.waybill.server.credentials.Vending;
+import io.waybill.storage.s3.EngineSigner;
 import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.storage.s3.Sts;
+import java.net.URI;
 import java.net.URLDecoder;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +37,13 @@ final class CredentialsConfig {
 
     private final NodeConfig config;
     private final String mode;
-    private final Vending.Terms terms;
+    private final Terms terms;
     private final @Nullable String stsEndpoint;
 
     CredentialsConfig(NodeConfig config, boolean authenticates) {
         this.config = config;
         mode = config.text(Option.CREDENTIALS_MODE);
-        terms = new Vending.Terms(
+        terms = new Terms(
                 config.duration(Option.CREDENTIALS_LIFETIME),
                 byNamespace(Option.CREDENTIALS_ROLE),
                 byNamespace(Option.CREDENTIALS_KMS_KEY),
@@ -46,7 +51,9 @@ final class CredentialsConfig {
         stsEndpoint = config.text(Option.STS_ENDPOINT).isEmpty()
                 ? config.storage().get("s3.endpoint")
                 : config.text(Option.STS_ENDPOINT);
-        require(mode.matches("off|sts"), "The setting 'credentials.mode' must be off or sts, not '" + mode + "'");
+        require(
+                mode.matches("off|sts|signing"),
+                "The setting 'credentials.mode' must be off, sts or signing, not '" + mode + "'");
         if (mode.equals("off")) {
             return;
         }
@@ -59,8 +66,13 @@ final class CredentialsConfig {
                         && terms.lifetime().compareTo(MAX_LIFETIME) <= 0,
                 "The setting 'credentials.lifetime' must be from 15m to 12h");
         require(
-                stsEndpoint != null || !config.text(Option.CREDENTIALS_ROLE).isEmpty(),
+                mode.equals("signing")
+                        || stsEndpoint != null
+                        || !config.text(Option.CREDENTIALS_ROLE).isEmpty(),
                 "Amazon's STS needs the setting 'credentials.role'");
+        require(
+                mode.equals("sts") || terms.roles().values().isEmpty(),
+                "Requests are signed as the nodes' own identity, so a role needs credentials.mode=sts");
         if (terms.nodesKey() != null) {
             requireArn("storage.s3.sse.key", terms.nodesKey());
         }
@@ -68,8 +80,18 @@ final class CredentialsConfig {
 
     /** Null if engines bring their own keys. */
     @Nullable
-    Mechanism mechanism(InstantSource clock) {
-        return mode.equals("off") ? null : new Vending(new Sts(config.storage(), stsEndpoint), terms, clock);
+    Mechanism mechanism(Consumer<String> deleteFile, URI self, InstantSource clock) {
+        return switch (mode) {
+            case "sts" -> new Vending(new Sts(config.storage(), stsEndpoint), terms, clock);
+            case "signing" ->
+                new Signing(
+                        new EngineSigner(config.storage(), config.client().get("s3.endpoint")),
+                        deleteFile,
+                        terms,
+                        self,
+                        clock);
+            default -> null;
+        };
     }
 
     TableDirectories.Bounds bounds() {

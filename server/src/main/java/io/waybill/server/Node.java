@@ -99,7 +99,8 @@ public final class Node implements AutoCloseable {
         this.config = config;
         security = new SecurityConfig(config);
         CredentialsConfig credentials = new CredentialsConfig(config, security.authenticates());
-        Mechanism mechanism = credentials.mechanism(seams.clock());
+        Mechanism mechanism =
+                credentials.mechanism(this::deleteForEngine, security.uriOf(config.self()), seams.clock());
         stopDelay = config.duration(Option.STOP_DELAY);
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
@@ -288,6 +289,10 @@ public final class Node implements AutoCloseable {
                 work.run();
             }
         });
+    }
+
+    private void deleteForEngine(String location) {
+        storage.deleteFile(location);
     }
 
     private void negotiateFormat() {

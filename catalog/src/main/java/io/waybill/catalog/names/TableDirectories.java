@@ -80,6 +80,12 @@ public record TableDirectories(List<String> own, List<String> former, boolean ma
         return new TableDirectories(List.of(directory), List.of(), false);
     }
 
+    /** Whether every store takes a location for one below one of these directories. */
+    public static boolean hold(List<String> directories, String location) {
+        return !AMBIGUOUS.matcher(location).find()
+                && directories.stream().anyMatch(directory -> Locations.isUnder(directory, location));
+    }
+
     public List<String> readable() {
         return Stream.concat(own.stream(), former.stream()).toList();
     }

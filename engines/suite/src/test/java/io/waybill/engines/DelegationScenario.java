@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.TestInstance;
 /** What MinIO lets a principal do with the access that it is given, whichever way that is given. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class DelegationScenario {
+    static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
 
     KeylessSite site;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.waybill.engines.shell.Shell;
 import java.io.File;
@@ -124,12 +125,13 @@ final class Engine implements AutoCloseable {
         return python(site, client, Map.of());
     }
 
-    static Engine python(Site site, Client client, Map<String, String> more) throws IOException {
+    static Engine python(Site site, Client client, Map<String, String> more, String... environmentOptions)
+            throws IOException {
         String arguments = "**" + JsonUtil.mapper().writeValueAsString(more) + ", uri=";
         return new Engine(
                         "python",
                         List.of(
-                                interpreter(),
+                                interpreter(environmentOptions),
                                 Checkout.file("engines/shell/shell.py").toString()))
                 .after(site.snippet("python", client).replace("uri=", arguments));
     }
@@ -189,8 +191,9 @@ final class Engine implements AutoCloseable {
     }
 
     /** One at a time, since the first call installs it. */
-    private static synchronized String interpreter() throws IOException {
-        Process script = new ProcessBuilder(Checkout.file("python/environment").toString())
+    private static synchronized String interpreter(String... options) throws IOException {
+        Process script = new ProcessBuilder(
+                        Lists.asList(Checkout.file("python/environment").toString(), options))
                 .redirectErrorStream(true)
                 .start();
         return script.inputReader(UTF_8).lines().toList().getLast();

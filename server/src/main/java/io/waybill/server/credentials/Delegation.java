@@ -2,9 +2,11 @@ package io.waybill.server.credentials;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Lists;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
@@ -73,13 +75,23 @@ public final class Delegation implements AutoCloseable {
 
     /** @param tableOf reads the table's name from a call's path */
     public List<Route> routes(Function<Call, TableIdentifier> tableOf) {
-        return List.of(Route.async(
+        List<Route> routes = Lists.newArrayList(Route.async(
                 "GET " + TABLE + "/credentials",
                 Access.READER,
                 call -> serve(
                         call,
                         tableOf.apply(call),
                         permit -> mechanism.handOut(permit).thenApply(Handout::alone))));
+        mechanism
+                .posts()
+                .forEach((path, handler) -> routes.add(Route.async(
+                        "POST " + TABLE + "/" + path,
+                        Access.READER,
+                        call -> serve(
+                                call,
+                                tableOf.apply(call),
+                                permit -> supplyAsync(() -> handler.apply(call, permit), Threads.VIRTUAL)))));
+        return routes;
     }
 
     /** Has the catalog serve a request, and adds access to the reply if the call asks for that. */

@@ -1,7 +1,10 @@
 package io.waybill.server.credentials;
 
+import io.waybill.catalog.Reply;
+import io.waybill.server.http.Call;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** A way to have storage enforce a {@link Permit}. Its methods may run on an event loop, so they must not block. */
 public abstract class Mechanism implements AutoCloseable {
@@ -13,6 +16,11 @@ public abstract class Mechanism implements AutoCloseable {
 
     /** Fails with a refusal if this mechanism cannot keep a client to the permit. */
     abstract CompletableFuture<Handout> handOut(Permit permit);
+
+    /** Its own POST endpoints, by their paths below a table's. These run on virtual threads, and may block. */
+    Map<String, BiFunction<Call, Permit, Reply>> posts() {
+        return Map.of();
+    }
 
     @Override
     public void close() {}

@@ -43,6 +43,10 @@ record Permit(
         return directories.managed() ? Managed.CLIENT_CONFIG : Map.of();
     }
 
+    boolean allows(Action action, String location) {
+        return TableDirectories.hold(where(action), location);
+    }
+
     /** The path of one of the table's endpoints, relative to the catalog's URI. */
     String endpoint(String name) {
         return "v1/namespaces/%s/tables/%s/%s%s"
@@ -53,7 +57,7 @@ record Permit(
                         staged ? "?" + STAGED + "=" + encode(directories.own().getFirst()) : "");
     }
 
-    private static String encode(String text) {
+    static String encode(String text) {
         return RESTUtil.encodeString(text).replace("+", "%20");
     }
 }

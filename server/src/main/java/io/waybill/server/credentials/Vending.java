@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,13 +41,6 @@ public final class Vending extends Mechanism {
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
     private final RateLimiter warnings = RateLimiter.create(1);
     private final Cache<Permit, Slot> cache;
-
-    /** @param nodesKey the KMS key under which the nodes write manifests and metadata files, if any */
-    public record Terms(
-            Duration lifetime,
-            NamespaceSetting roles,
-            NamespaceSetting kmsKeys,
-            @Nullable String nodesKey) {}
 
     /** One permit's keys, and its one call to STS at a time. The cache only bounds memory: freshness is judged here. */
     private final class Slot {
@@ -130,10 +122,7 @@ public final class Vending extends Mechanism {
     private Handout mint(Permit permit) throws IOException {
         Namespace namespace = permit.table().namespace();
         String role = terms.roles().of(namespace);
-        List<String> kmsKeys = Stream.concat(
-                        terms.kmsKeys().along(namespace).stream(), Stream.ofNullable(terms.nodesKey()))
-                .distinct()
-                .toList();
+        List<String> kmsKeys = terms.usableKeys(namespace);
         String policy = SessionPolicy.of(permit, role == null ? "aws" : partitionOf(role), kmsKeys);
         Sts.Keys keys = sts.assumeRole(role, permit.principal().name(), policy, terms.lifetime());
         Map<String, String> config = new HashMap<>(referral(permit));

@@ -29,7 +29,7 @@ public final class Urls {
     }
 
     /** Each character of {@code encoded} is one byte from the wire, so UTF-8 that was sent unescaped works too. */
-    static String decode(String encoded, boolean plusIsSpace) {
+    public static String decode(String encoded, boolean plusIsSpace) {
         try {
             String bytes = URLDecoder.decode(plusIsSpace ? encoded : encoded.replace("+", "%2B"), ISO_8859_1);
             return UTF_8.newDecoder()

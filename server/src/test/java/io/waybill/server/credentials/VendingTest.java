@@ -70,7 +70,7 @@ class VendingTest {
                                 "s3.secret-access-key",
                                 "b"),
                         endpoint),
-                new Vending.Terms(
+                new Terms(
                         Duration.ofHours(1),
                         new NamespaceSetting(Map.of(List.of(), ROLE, List.of("pay"), OWN_ROLE)),
                         new NamespaceSetting(Map.of(List.of("pay"), KMS_KEY)),

@@ -30,7 +30,7 @@ record S3Request(
         List<byte[]> body,
         AtomicReference<@Nullable InetAddress> lastAddress) {
     private static final Pattern SUBDOMAIN = Pattern.compile("[a-z0-9-]+");
-    private static final Escaper PATH = new PercentEscaper("-_.~/", false);
+    static final Escaper PATH = new PercentEscaper("-_.~/", false);
     private static final Escaper PARAMETER = new PercentEscaper("-_.~", false);
 
     static S3Request of(
@@ -47,16 +47,20 @@ record S3Request(
                 || !SUBDOMAIN.matcher(location.bucket()).matches();
         String prefix = inPath ? "" : location.bucket() + ".";
         String path = (inPath ? "/" + location.bucket() : "") + "/" + PATH.escape(location.key());
-        String query = parameters.isEmpty()
+        String query = queryOf(parameters);
+        SortedMap<String, String> all = new TreeMap<>(headers);
+        all.put("host", prefix + endpoint.getRawAuthority());
+        return new S3Request(
+                method, endpoint, prefix + endpoint.getHost(), path, query, all, body, new AtomicReference<>());
+    }
+
+    static String queryOf(Map<String, String> parameters) {
+        return parameters.isEmpty()
                 ? ""
                 : new TreeMap<>(parameters)
                         .entrySet().stream()
                                 .map(parameter -> parameter.getKey() + "=" + PARAMETER.escape(parameter.getValue()))
                                 .collect(Collectors.joining("&"));
-        SortedMap<String, String> all = new TreeMap<>(headers);
-        all.put("host", prefix + endpoint.getRawAuthority());
-        return new S3Request(
-                method, endpoint, prefix + endpoint.getHost(), path, query, all, body, new AtomicReference<>());
     }
 
     boolean hasBody() {

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +37,22 @@ final class Signer {
 
     /** The request's headers, with those that authenticate it. */
     SortedMap<String, String> sign(S3Request request, Instant now) {
-        Stamp stamp = stampAt(now);
         Hasher hasher = Hashing.sha256().newHasher();
         request.body().forEach(hasher::putBytes);
-        String bodyHash = hasher.hash().toString();
-        SortedMap<String, String> headers = new TreeMap<>(request.headers());
+        return sign(
+                request.method().name(),
+                request.path(),
+                request.query(),
+                request.headers(),
+                hasher.hash().toString(),
+                now);
+    }
+
+    /** The same for a request whose path and query are canonical, and whose body someone else sends. */
+    SortedMap<String, String> sign(
+            String method, String path, String query, Map<String, String> covered, String bodyHash, Instant now) {
+        Stamp stamp = stampAt(now);
+        SortedMap<String, String> headers = new TreeMap<>(covered);
         headers.put("x-amz-content-sha256", bodyHash);
         headers.put("x-amz-date", stamp.time());
         if (stamp.credentials() instanceof AwsSessionCredentials session) {
@@ -50,8 +62,7 @@ final class Signer {
         StringBuilder lines = new StringBuilder();
         headers.forEach((name, value) ->
                 lines.append(name).append(':').append(value.strip()).append('\n'));
-        String canonical =
-                String.join("\n", request.method().name(), request.path(), request.query(), lines, names, bodyHash);
+        String canonical = String.join("\n", method, path, query, lines, names, bodyHash);
         String signed = String.join(
                 "\n",
                 ALGORITHM,

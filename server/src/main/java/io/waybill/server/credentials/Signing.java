@@ -1,0 +1,130 @@
+package io.waybill.server.credentials;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.waybill.catalog.Reply;
+import io.waybill.protocol.Problem;
+import io.waybill.server.http.Call;
+import io.waybill.storage.s3.EngineSigner;
+import io.waybill.storage.s3.EngineSigner.Signed;
+import io.waybill.tables.Refusal;
+import java.net.URI;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.apache.iceberg.util.JsonUtil;
+
+/**
+ * Signs each of an engine's requests to storage, by Iceberg's remote signing protocol, for stores that have no STS. The
+ * engine holds no keys at all, and every request is judged by the grants and directories of that moment.
+ */
+public final class Signing extends Mechanism {
+    /** Room for a batch of 1,000 keys of the greatest length. */
+    private static final int MAX_BODY_BYTES = 2 << 20;
+
+    private static final int BYTES_PER_HANDOUT = 2 << 10;
+
+    /** A handout holds nothing that expires. */
+    private static final Instant FOR_EVER = Instant.parse("9999-01-01T00:00:00Z");
+
+    private final EngineSigner signer;
+    private final BatchDelete deletions;
+    private final Terms terms;
+    private final URI self;
+    private final InstantSource clock;
+    private final Cache<Permit, Handout> handouts = Caffeine.newBuilder()
+            .maximumSize(Runtime.getRuntime().maxMemory() / 64 / BYTES_PER_HANDOUT)
+            .executor(Runnable::run)
+            .build();
+
+    /** @param self this node's address */
+    public Signing(EngineSigner signer, Consumer<String> deleteFile, Terms terms, URI self, InstantSource clock) {
+        this.signer = signer;
+        this.deletions = new BatchDelete(deleteFile);
+        this.terms = terms;
+        this.self = self;
+        this.clock = clock;
+    }
+
+    @Override
+    String name() {
+        return "remote-signing";
+    }
+
+    @Override
+    Map<String, String> referral(Permit permit) {
+        String endpoint = permit.endpoint("sign");
+        Map<String, String> config = new HashMap<>(permit.clientConfig());
+        config.put("s3.remote-signing-enabled", "true");
+        // Iceberg 1.10 and PyIceberg know only the second name. A client's default endpoint would not name a staged
+        // table.
+        config.put("signer.endpoint", endpoint);
+        config.put("s3.signer.endpoint", endpoint);
+        config.put("s3.signer", "S3V4RestSigner");
+        config.put("py-io-impl", "pyiceberg.io.fsspec.FsspecFileIO");
+        return config;
+    }
+
+    @Override
+    CompletableFuture<Handout> handOut(Permit permit) {
+        return completedFuture(handouts.get(
+                permit,
+                _ -> Handout.of(
+                        referral(permit), terms.kmsKeys().of(permit.table().namespace()), null, FOR_EVER)));
+    }
+
+    @Override
+    Map<String, BiFunction<Call, Permit, Reply>> posts() {
+        return Map.of(
+                "sign",
+                this::sign,
+                "sign/delete/{bucket}",
+                (call, permit) -> deletions.serve(
+                        permit, call.variable("bucket"), requireSmall(call).body()));
+    }
+
+    private Reply sign(Call call, Permit permit) {
+        JsonNode json = requireSmall(call).json();
+        StorageRequest request = Refusal.ifInvalid(() -> StorageRequest.parse(json, signer.endpoints()));
+        Signed signed = request.isBatchDelete()
+                ? toThisNode(call, permit, request)
+                : signer.sign(
+                        request.method(),
+                        request.origin(),
+                        request.path(),
+                        request.parameters(),
+                        new SigningRules(permit, terms.usableKeys(permit.table().namespace())).admit(request),
+                        clock.instant());
+
+        ObjectNode reply = JsonUtil.mapper().createObjectNode().put("uri", signed.uri());
+        ObjectNode headers = reply.putObject("headers");
+        signed.headers().forEach((name, value) -> headers.putArray(name).add(value));
+        // Java's cache of signatures is shared by all principals in a process, and ignores headers.
+        return Reply.json(reply).with("Cache-Control", "no-cache");
+    }
+
+    /** Only the caller is told this address and given its own token back, so its word for the host is enough. */
+    private Signed toThisNode(Call call, Permit permit, StorageRequest request) {
+        String scheme = call.header("X-Forwarded-Proto", "").equals("https") ? "https" : self.getScheme();
+        return new Signed(
+                scheme + "://" + call.header("Host", self.getAuthority()) + "/"
+                        + permit.endpoint("sign/delete/" + Permit.encode(request.bucket())),
+                Map.of("authorization", "Bearer " + call.credentials("Bearer")));
+    }
+
+    private static Call requireSmall(Call call) {
+        if (call.body().length > MAX_BODY_BYTES) {
+            throw new Refusal(
+                    Problem.TOO_LARGE, "A request to the signer is " + (MAX_BODY_BYTES >> 20) + " MB at most");
+        }
+        return call;
+    }
+}

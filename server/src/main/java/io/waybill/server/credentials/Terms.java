@@ -1,0 +1,25 @@
+package io.waybill.server.credentials;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's settings for the access that it delegates.
+ *
+ * @param nodesKey the KMS key under which the nodes write manifests and metadata files, if any
+ */
+public record Terms(
+        Duration lifetime,
+        NamespaceSetting roles,
+        NamespaceSetting kmsKeys,
+        @Nullable String nodesKey) {
+    /** The KMS keys under which the files of a namespace's tables may be encrypted. */
+    List<String> usableKeys(Namespace namespace) {
+        return Stream.concat(kmsKeys.along(namespace).stream(), Stream.ofNullable(nodesKey))
+                .distinct()
+                .toList();
+    }
+}
