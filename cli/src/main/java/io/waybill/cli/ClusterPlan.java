@@ -174,6 +174,10 @@ public final class ClusterPlan {
         return config.getOrDefault("warehouse", "");
     }
 
+    String adminSecret() {
+        return config.getOrDefault("auth.admin-secret", "");
+    }
+
     Map<String, String> storageProperties() {
         return BlobService.clientProperties(URI.create("http://" + Ports.HOST + ":" + ports().blob()));
     }

@@ -85,8 +85,7 @@ public final class LocalCluster implements AutoCloseable {
         nodes.forEach(node -> LocalService.delete(admission(node)));
         start();
         progress.accept("The nodes serve. Taking the warehouse over, which takes 30 s");
-        new NodeClient(List.of(leader().uri()), Duration.ofMinutes(3))
-                .post("/v1/admin/takeover", Map.of("halt-running", true));
+        admin().post("/v1/admin/takeover", Map.of("halt-running", true));
         return report;
     }
 
@@ -124,6 +123,12 @@ public final class LocalCluster implements AutoCloseable {
     public LocalService leader() {
         return Await.value(Duration.ofMinutes(1), this::findLeader)
                 .orElseThrow(() -> new Failure("The cluster in " + dir() + " has no leader."));
+    }
+
+    /** A patient client of the first node that runs, which has logged in if the cluster needs that. */
+    public NodeClient admin() {
+        NodeClient client = new NodeClient(uris(), Duration.ofMinutes(3));
+        return plan.adminSecret().isEmpty() ? client : client.withToken(client.logIn("admin:" + plan.adminSecret()));
     }
 
     public List<URI> uris() {

@@ -59,6 +59,11 @@ public record KeyStock(AgedKeys keys) {
                     "A run with %,d existing keys needs %.1f GB, and %s has %.1f GB free. Use a smaller --scale, or another --dir."
                             .formatted(keys.count(), needed / 1e9, cluster.dir(), free / 1e9));
         }
+        load(cluster, say);
+    }
+
+    /** The same without a look at the disk's room. */
+    public void load(LocalCluster cluster, Consumer<String> say) {
         say.accept("Loading %,d existing keys".formatted(keys.count()));
         List<Path> stores = cluster.nodes().stream()
                 .map(node -> node.data().resolve("store"))

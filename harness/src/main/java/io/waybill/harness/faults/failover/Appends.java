@@ -79,7 +79,7 @@ final class Appends {
         }
     }
 
-    private Answer require(Message message) {
+    Answer require(Message message) {
         Answer answer = network.settle(message);
         if (!answer.succeeded()) {
             throw new Failure(message.name() + " failed: " + answer.text());

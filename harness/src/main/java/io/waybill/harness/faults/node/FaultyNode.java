@@ -3,6 +3,7 @@ package io.waybill.harness.faults.node;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.ledger.raft.RaftConfig;
+import io.waybill.ledger.raft.archive.ArchiveConfig;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
@@ -35,7 +36,7 @@ public final class FaultyNode {
                     ledger.logSyncs().afterEach(switches::awaitSlowDisk);
                     return bug.plantIn(new CrashingLedger(ledger, switches), switches);
                 },
-                raft -> adjust(raft, bug));
+                raft -> adjust(raft, bug, switches));
         Node node = Node.start(config, seams);
         Runtime.getRuntime().addShutdownHook(new Thread(node::close));
     }
@@ -49,7 +50,11 @@ public final class FaultyNode {
         return NodeConfig.load(file, environment);
     }
 
-    private static RaftConfig adjust(RaftConfig raft, PlantedBug bug) {
+    private static RaftConfig adjust(RaftConfig raft, PlantedBug bug, Switches switches) {
+        Optional.ofNullable(raft.archive())
+                .map(it -> new ArchiveConfig(
+                        new SwitchedArchive(it.storage(), switches), it.retention(), it.checkpointBytes()))
+                .ifPresent(raft::archive);
         Optional.ofNullable(Long.getLong(CHECKPOINT_BYTES)).ifPresent(raft::checkpointBytes);
         return bug == PlantedBug.NO_DISK_GUARD ? raft.withoutDiskGuard() : raft;
     }

@@ -28,6 +28,7 @@ public final class Switches {
     private static final long UNREACHABLE = 8;
     private static final long CRASH_POINT = 16;
     private static final long SYNC_DELAY = 24;
+    private static final long ARCHIVE_STALLED = 32;
 
     /** Where in a commit's life a node can be made to crash. */
     public enum CrashPoint {
@@ -49,7 +50,7 @@ public final class Switches {
     /** The switches of the node with this data directory. They lie beside it, so they outlast a wipe. */
     Switches(Path dataDirectory) {
         try (FileChannel channel = FileChannel.open(Path.of(dataDirectory + ".switches"), CREATE, READ, WRITE)) {
-            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 32, Arena.ofAuto());
+            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 40, Arena.ofAuto());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -77,6 +78,14 @@ public final class Switches {
     /** Makes the node halt the next time that a commit reaches a point, or with null, disarms it. */
     public void crashAt(@Nullable CrashPoint point) {
         set(CRASH_POINT, point == null ? 0 : point.code);
+    }
+
+    public void stallArchive(boolean stalled) {
+        set(ARCHIVE_STALLED, stalled ? 1 : 0);
+    }
+
+    boolean isArchiveStalled() {
+        return get(ARCHIVE_STALLED) != 0;
     }
 
     void delaySyncs(Duration delay) {

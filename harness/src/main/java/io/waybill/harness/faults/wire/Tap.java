@@ -16,9 +16,15 @@ public final class Tap implements AutoCloseable {
 
     private final Courier courier = new Courier(PATIENCE);
     private final Recorder recorder;
+    private volatile String token = "";
 
     public Tap(History history) {
         this.recorder = new Recorder(history);
+    }
+
+    /** Sends a token with each later request that has none of its own. */
+    public void authorize(String bearer) {
+        token = bearer;
     }
 
     public Answer send(URI node, Message message) {
@@ -37,7 +43,9 @@ public final class Tap implements AutoCloseable {
 
     private Answer exchange(URI node, Message message) {
         try {
-            return courier.send(node, message).inflated();
+            boolean isReady = token.isEmpty() || message.header("authorization") != null;
+            return courier.send(node, isReady ? message : message.with("authorization", "Bearer " + token))
+                    .inflated();
         } catch (IOException | InterruptedException lost) {
             return Answer.NONE;
         }

@@ -14,7 +14,8 @@ class DisasterTest {
     @Test
     void afterTheLossOfEveryDiskNoKeyLandsTwiceAndNoRemovalIsUndone(@TempDir Path dir) {
         try (LocalCluster cluster = Disaster.plan(dir).brief().start()) {
-            Disaster.Loss loss = Disaster.inflict(cluster, 40, Duration.ofSeconds(10), System.out::println);
+            Disaster.Loss loss =
+                    Disaster.inflict(cluster, 40, Duration.ofSeconds(10), Duration.ZERO, System.out::println);
 
             assertThat(loss.lost()).isLessThan(loss.acknowledged());
         }
