@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -354,6 +355,42 @@ class ArchiveTest {
     }
 
     @Test
+    void aReplicaThatLacksAnySegmentsIsRefusedWithAdviceThatLeadsToAllBeforeTheFirstOfThem() {
+        TestCluster old = cluster(1).startAll();
+        old.node("n1").archived().join();
+        List<String> rows = List.of("0", "1", "2", "3");
+        List<List<String>> segments = new ArrayList<>();
+        for (String row : rows) {
+            List<String> earlier = names("/log/");
+            time.skip(Duration.ofMillis(10));
+            writeAndArchive(old, "n1", row);
+            segments.add(names("/log/").stream()
+                    .filter(name -> !earlier.contains(name))
+                    .toList());
+        }
+        old.crash("n1");
+        Map<String, byte[]> whole = Map.copyOf(archive.stored);
+
+        for (Set<Integer> absent : Sets.powerSet(Set.of(1, 2, 3))) {
+            archive.stored.putAll(whole);
+            absent.forEach(i -> segments.get(i).forEach(archive.stored::remove));
+            Instant until = null;
+            List<String> restored = null;
+            for (int tries = 0; restored == null && tries <= absent.size(); tries++) {
+                try {
+                    restored = restore(successorOf(old), null, until, Fencing.NONE).rows;
+                } catch (IllegalStateException refusal) {
+                    until = advisedBy(refusal.getMessage());
+                }
+            }
+            assertThat(until == null)
+                    .as("whether it restored unasked without %s", absent)
+                    .isEqualTo(absent.isEmpty());
+            assertThat(restored).isEqualTo(rows.subList(0, absent.stream().reduce(rows.size(), Math::min)));
+        }
+    }
+
+    @Test
     void aCommandIsShippedButDoesNotCountAsArchivedWhileItsReceiptIsRefused() {
         TestCluster old = cluster(1).startAll();
         writeAndArchive(old, "n1", "first");
@@ -376,6 +413,9 @@ class ArchiveTest {
         writeAndArchive(old.startAll(), "n1", "before");
         List<String> ids = old.ids();
         old.node("n1").membership().moveLeader("n1");
+        old.node("n1")
+                .store
+                .checkpoint(root.resolve("flushed")); // A store that was never flushed comes back empty, and waits.
         for (String id : ids) {
             old.awaitMarkOf(id);
             TestCluster.copy(old.directory(id), root.resolve(id));
