@@ -253,6 +253,101 @@ paths:
         '404': { $ref: '#/components/responses/Refused' }
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/tables/load:
+    post:
+      operationId: loadTables
+      summary: Load several tables at one position of the log
+      description: Linearizable. It changes nothing, takes no key, and writes no metadata file. The body may be 64 KB at most.
+      parameters:
+        - name: max-snapshots
+          in: query
+          description: As for `changes`, for each table.
+          schema: { type: integer, minimum: 1 }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [identifiers]
+              properties:
+                identifiers:
+                  type: array
+                  minItems: 1
+                  maxItems: 100
+                  items: { type: object, description: Iceberg's TableIdentifier. }
+      responses:
+        '200':
+          description: Every table.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cursor, tables]
+                properties:
+                  cursor:
+                    type: [string, 'null']
+                    description: That position, for `/v1/events`. Null until the cluster keeps events.
+                  tables:
+                    type: array
+                    description: A full answer of `changes` for each, in the request's order.
+                    items: { $ref: '#/components/schemas/Changes' }
+        '400': { $ref: '#/components/responses/Refused' }
+        '404': { $ref: '#/components/responses/Refused' }
+        '422':
+          $ref: '#/components/responses/Refused'
+          description: A table was restored, undropped or registered, and one of its refs lacks a file.
+        5XX: { $ref: '#/components/responses/Unknown' }
+
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: The changes that the caller may read, each once and in the log's order
+      description: |
+        Any node serves any cursor, for 24 hours. With neither `after` nor `since-ms`, the answer comes at once and has only
+        the present cursor. It is a 503 until every member of the cluster has run a release with events.
+      parameters:
+        - name: after
+          in: query
+          description: The cursor of an answer or of an event.
+          schema: { type: string }
+        - name: since-ms
+          in: query
+          description: In place of `after`, a time from which to list the events that are still kept.
+          schema: { type: integer, format: int64, minimum: 0 }
+        - name: wait-ms
+          in: query
+          description: How long to wait if there is no event to show. More than 30,000 counts as that.
+          schema: { type: integer, minimum: 0, default: 0 }
+        - name: namespace
+          in: query
+          description: Only this namespace and all below it. Its levels are joined by U+001F.
+          schema: { type: string }
+        - name: name
+          in: query
+          description: Only this table or view in `namespace`. A rename matches both of its names.
+          schema: { type: string }
+      responses:
+        '200':
+          description: The next events. It never ends inside a transaction.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, more]
+                properties:
+                  events: { type: array, items: { $ref: '#/components/schemas/Event' } }
+                  cursor: { type: string, description: Where to go on. It passes events that are not shown. Opaque. }
+                  more: { type: boolean, description: Whether the log had events after that cursor already. }
+        '400': { $ref: '#/components/responses/Refused' }
+        '410':
+          $ref: '#/components/responses/Refused'
+          description: |
+            `CursorExpiredException`. An event after the cursor is over 24 hours old, or the cursor is from another cluster or
+            from before a restore.
+        '429': { $ref: '#/components/responses/Overloaded' }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
   /v1/catalog:
     get:
       operationId: loadCatalogProperties
@@ -509,6 +604,35 @@ components:
             has changed. Absent from a replay, and if a table has over 16 refs.
           items: { $ref: '#/components/schemas/Changes' }
 
+    Event:
+      type: object
+      description: events.md lists the operations and the actions.
+      required: [cursor, time-ms, operation, namespace, name, table-uuid, snapshot-id, principal]
+      properties:
+        cursor: { type: string, description: The place just after it. }
+        time-ms: { type: integer, format: int64 }
+        operation: { type: string, examples: [append, update-table, drop-view] }
+        namespace: { type: array, items: { type: string } }
+        name: { type: [string, 'null'], description: Null for a namespace's event. }
+        table-uuid: { type: [string, 'null'] }
+        snapshot-id: { type: [integer, 'null'], format: int64, description: The last that the commit added. }
+        principal: { type: [string, 'null'] }
+        branch: { type: string, description: The one that took that snapshot. }
+        renamed-from: { type: object, description: Iceberg's TableIdentifier. }
+        transaction: { type: string, description: 'The same for all events of one atomic change, if it has several.' }
+        changes: { $ref: '#/components/schemas/Alterations' }
+
+    Alterations:
+      type: array
+      description: What a change did besides adding snapshots.
+      items:
+        type: object
+        required: [action]
+        properties:
+          action: { type: string, examples: [drop-column, set-property] }
+          subject: { type: string }
+          value: { type: string }
+
     Changes:
       type: object
       required: [metadata]
@@ -523,6 +647,19 @@ components:
         window: { type: integer, description: The size of the table's window. This answer is not bound by it. }
         window-location: { type: string, description: 'With a window, the file is here and not in `metadata-location`.' }
         expired: { type: integer, description: 'With a window, as in a page of `history`.' }
+        principals:
+          type: object
+          description: With `newest`. By snapshot id, who committed it, if that is known.
+          additionalProperties: { type: string }
+        alterations:
+          type: array
+          description: With `newest`. That many of the last commits that changed columns, and as many with other changes, oldest first.
+          items:
+            type: object
+            properties:
+              time-ms: { type: integer, format: int64 }
+              principal: { type: [string, 'null'] }
+              changes: { $ref: '#/components/schemas/Alterations' }
         metadata-location: { type: string }
         metadata:
           type: object

@@ -1,6 +1,7 @@
 """A PyIceberg catalog for Waybill."""
 
-from waybill.catalog import WaybillCatalog, WaybillTable
+from waybill.catalog import LoadedTables, WaybillCatalog, WaybillTable
+from waybill.events import CursorExpiredError, Event
 from waybill.resender import CannotTellError
 
-__all__ = ["CannotTellError", "WaybillCatalog", "WaybillTable"]
+__all__ = ["CannotTellError", "CursorExpiredError", "Event", "LoadedTables", "WaybillCatalog", "WaybillTable"]

@@ -8,11 +8,11 @@ import os
 import re
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from itertools import takewhile
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 from urllib.parse import urlsplit
 
 from pyiceberg.catalog.rest import _RETRY_ARGS, Endpoints, RestCatalog, TableResponse
@@ -23,7 +23,7 @@ from pyiceberg.manifest import DataFile
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table import CommitTableResponse, CreateTableTransaction, DataScan, StagedTable, Table, Transaction
-from pyiceberg.table.metadata import TableMetadata
+from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
 from pyiceberg.table.refs import MAIN_BRANCH
 from pyiceberg.table.snapshots import Snapshot, SnapshotLogEntry
 from pyiceberg.table.update import AssertCreate, TableRequirement, TableUpdate
@@ -35,7 +35,8 @@ from tenacity import retry
 
 from waybill import append
 from waybill.branches import asserting_refs, without_idle_rollback
-from waybill.resender import rebasing, resend_through, stating
+from waybill.events import CursorExpiredError, Events
+from waybill.resender import Patience, rebasing, resend_through, stating
 from waybill.transaction import STEPS, WRITER, WaybillCreateTransaction, WaybillTransaction
 from waybill.version import Version
 
@@ -275,6 +276,14 @@ class WaybillStagedTable(WaybillTable, StagedTable):
     """What a create transaction returns, and the application may go on writing to."""
 
 
+class LoadedTables(NamedTuple):
+    """Tables as they all were at one moment, and the cursor from which events give exactly the later changes."""
+
+    tables: list[WaybillTable]
+    # None during an upgrade from a release without events.
+    cursor: str | None
+
+
 class WaybillCatalog(RestCatalog):
     """A catalog for a Waybill cluster. `uri` lists one or more of its nodes, separated by commas."""
 
@@ -305,7 +314,44 @@ class WaybillCatalog(RestCatalog):
             current = table
         return reply.model_copy(update={"metadata": current.metadata, "metadata_location": current.metadata_location})
 
-    @retry(**_RETRY_ARGS)  # type: ignore[call-overload, untyped-decorator]
+    def load_tables(self, identifiers: Iterable[str | Identifier]) -> LoadedTables:
+        """Loads up to 100 tables as they all were at one moment, so that they show all of a transaction or none."""
+        names = [self._table_name(each) for each in identifiers]
+        body = {"identifiers": [{"namespace": name[:-1], "name": name[-1]} for name in names]}
+        answer = self._call("POST", self.url("tables/load"), {404: NoSuchTableError}, json=body)
+        tables = [self._table_at(name, version) for name, version in zip(names, answer["tables"], strict=True)]
+        return LoadedTables(tables, answer["cursor"])
+
+    def events(self, namespace: str | Identifier = (), name: str | None = None) -> Events:
+        """The changes to all that the caller may read, to a namespace and all below it, or to one name in it."""
+        scope = {"namespace": "\x1f".join(self.identifier_to_tuple(namespace)), "name": name}
+        return Events(
+            lambda query: self._call("GET", self.url("events"), {410: CursorExpiredError}, params={**scope, **query}),
+            Patience.of(self.properties).timeout / 2,
+        )
+
+    def _table_name(self, identifier: str | Identifier) -> Identifier:
+        name = self.identifier_to_tuple(identifier)
+        if len(name) < 2:
+            raise NoSuchTableError(f"Missing namespace or invalid identifier: {'.'.join(name)}")
+        return name
+
+    def _table_at(self, name: Identifier, changes: Mapping[str, Any]) -> WaybillTable:
+        version = Version.outlined_by(changes)
+        if not changes.get("deferred"):
+            version = replace(version, metadata=TableMetadataUtil.parse_obj(changes["metadata"]), token=None)
+        table = WaybillTable(name, version.metadata, "", self._load_file_io(), self)
+        table._version = version
+        if self._asks_for_access():
+            table.config = table._call("GET", "credentials", {404: NoSuchTableError})["config"]
+        table.io = self._load_file_io({**version.metadata.properties, **table.config}, version.metadata.location)
+        return table
+
+    def _asks_for_access(self) -> bool:
+        """Whether a load of one table would bring access to its storage."""
+        wanted = str(self._session.headers.get("X-Iceberg-Access-Delegation", "none"))
+        return "waybill.access-delegation" in self.properties and wanted.lower() != "none"
+
     def _call_table(
         self,
         table: Table,
@@ -315,11 +361,16 @@ class WaybillCatalog(RestCatalog):
         headers: Mapping[str, str] = EMPTY_DICT,
         **options: Any,
     ) -> Any:
-        """Calls an endpoint that Waybill adds to a table, and logs in again as PyIceberg's own calls do."""
+        """Calls an endpoint that Waybill adds to a table."""
         url = self.url(Endpoints.load_table, prefixed=True, **self._split_identifier_for_path(table.name()))
         if token := table.config.get("token"):
             headers = {**headers, "Authorization": f"Bearer {token}"}
-        response = self._session.request(method, f"{url}/{endpoint}", headers=headers, **options)
+        return self._call(method, f"{url}/{endpoint}", errors, headers=headers, **options)
+
+    @retry(**_RETRY_ARGS)  # type: ignore[call-overload, untyped-decorator]
+    def _call(self, method: str, url: str, errors: dict[int, type[Exception]], **options: Any) -> Any:
+        """Calls an endpoint of Waybill's, and logs in again as PyIceberg's own calls do."""
+        response = self._session.request(method, url, **options)
         try:
             response.raise_for_status()
         except HTTPError as error:

@@ -27,6 +27,7 @@ CLIENT = "Waybill-Client"
 REPLAYED = "Waybill-Replayed"
 INTENT = "Waybill-Intent"
 
+_POSTS_THAT_READ = ("/v1/oauth/", "/v1/tables/load")
 _OUTSIDE_TIMEOUT = 30
 _SIGNER = re.compile(r"^/v1/namespaces/[^/]+/tables/[^/]+/sign(\?|$)")
 _MAX_INTENT_LENGTH = 512
@@ -124,7 +125,7 @@ class Resender(ForkSafeAdapter):
         url = str(request.url)
         path = url.removeprefix(next(node for node in self._nodes if url.lower().startswith(node.lower() + "/")))
         signs = _SIGNER.search(path) is not None
-        is_change = request.method in ("POST", "DELETE") and not signs and not path.startswith("/v1/oauth/")
+        is_change = request.method in ("POST", "DELETE") and not signs and not path.startswith(_POSTS_THAT_READ)
         if CLIENT in request.headers:
             # Forked workers inherit one name, and under it they would use up each other's turns.
             request.headers[CLIENT] = f"{request.headers[CLIENT]!s}-{os.getpid()}"

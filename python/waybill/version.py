@@ -59,8 +59,14 @@ class Version:
         return self.metadata.next_sequence_number(), self.metadata.last_updated_ms
 
     def _described(self, changes: Mapping[str, Any]) -> Version:
-        outline = TableMetadataUtil.parse_obj({**changes["metadata"], "snapshots": changes["named"]})
-        if outline.table_uuid != self.metadata.table_uuid:
+        described = Version.outlined_by(changes)
+        if described.metadata.table_uuid != self.metadata.table_uuid:
             raise NoSuchTableError(f"The table {self.metadata.table_uuid} has lost its name to another")
+        return described
+
+    @staticmethod
+    def outlined_by(changes: Mapping[str, Any]) -> Version:
+        """The version in a full answer, without its history."""
+        outline = TableMetadataUtil.parse_obj({**changes["metadata"], "snapshots": changes["named"]})
         location = changes.get("metadata-location") or changes.get("window-location")
         return Version(outline, location, changes["token"], window=changes.get("window"))

@@ -30,6 +30,7 @@ import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableNames;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.catalog.tables.HistoryReads;
+import io.waybill.catalog.tables.JointLoad;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.catalog.tables.TableWrites;
 import io.waybill.catalog.turns.Turns;
@@ -245,6 +246,9 @@ public final class Catalog {
             case LOAD_CHANGES -> reads.changes(request);
             case LOAD_HISTORY -> history.page(request);
             case TABLE_EXISTS -> reads.exists(request);
+            case LOAD_TABLES ->
+                new JointLoad(ledger, pipeline, checks, reads)
+                        .load(request, Body.parse(request.body()).require());
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
             case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));

@@ -1,6 +1,7 @@
 package io.waybill.catalog;
 
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -34,6 +35,11 @@ public final class ClusterFormat {
     /** The format never falls, so rows that are out of date can only say too little. */
     public static long inForce(Rows rows) {
         return read(rows.get(IN_FORCE));
+    }
+
+    /** Holds until the format first rises. */
+    public static Condition isFirst() {
+        return new Condition.Absent(IN_FORCE);
     }
 
     /** Why this node must not serve, or null if it may. */

@@ -16,6 +16,7 @@ public enum Operation {
     LOAD_TABLE(false),
     LOAD_CHANGES(false),
     LOAD_HISTORY(false),
+    LOAD_TABLES(false),
     COMMIT_TABLE(true),
     APPEND(true),
     COMMIT_TRANSACTION(true),

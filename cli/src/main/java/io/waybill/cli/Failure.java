@@ -9,6 +9,20 @@ public sealed class Failure extends RuntimeException {
         }
     }
 
+    /** No node could answer just now. */
+    public static final class Unavailable extends Failure {
+        Unavailable(String message) {
+            super(message);
+        }
+    }
+
+    /** A node did not take the token or the credential. */
+    public static final class Unauthorized extends Failure {
+        Unauthorized(String message) {
+            super(message);
+        }
+    }
+
     public Failure(String message) {
         super(message);
     }

@@ -2,6 +2,7 @@ package io.waybill.cli;
 
 import io.waybill.cli.admin.BackupCommands;
 import io.waybill.cli.admin.ClusterCommands;
+import io.waybill.cli.admin.EventsCommand;
 import io.waybill.cli.admin.GrantCommands;
 import io.waybill.cli.admin.GroupCommands;
 import io.waybill.cli.admin.ImportCommand;
@@ -36,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             MemberCommands.class,
             TableCommands.class,
             PropertiesCommand.class,
+            EventsCommand.class,
             KeyCommand.class,
             PrincipalCommands.class,
             GroupCommands.class,

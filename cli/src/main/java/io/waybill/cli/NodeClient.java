@@ -109,7 +109,7 @@ public final class NodeClient {
                 throw new Failure("Interrupted.", e);
             }
         }
-        throw new Failure("No node answers at " + String.join(", ", silent) + ".");
+        throw new Failure.Unavailable("No node answers at " + String.join(", ", silent) + ".");
     }
 
     /** The time to connect includes a TLS handshake, which takes a new JVM seconds on a busy machine. */
@@ -122,7 +122,8 @@ public final class NodeClient {
         try {
             body = JsonUtil.mapper().readTree(response.body());
         } catch (JsonProcessingException e) {
-            throw new Failure(node + " answered " + response.statusCode() + ", but not as Waybill does.", e);
+            String reason = node + " answered " + response.statusCode() + ", but not as Waybill does.";
+            throw mayPass(response) ? new Failure.Unavailable(reason) : new Failure(reason, e);
         }
         if (response.statusCode() / 100 != 2) {
             throw refusal(response, body);
@@ -137,6 +138,14 @@ public final class NodeClient {
         }
         String reason = Terminal.safe(body.at(body.has("error_description") ? "/error_description" : "/error/message")
                 .asText(response.uri() + " answered " + response.statusCode() + "."));
-        return response.statusCode() == 400 ? new Failure.Usage(reason) : new Failure(reason);
+        return switch (response.statusCode()) {
+            case 400 -> new Failure.Usage(reason);
+            case 401 -> new Failure.Unauthorized(reason);
+            default -> mayPass(response) ? new Failure.Unavailable(reason) : new Failure(reason);
+        };
+    }
+
+    private static boolean mayPass(HttpResponse<?> failure) {
+        return failure.statusCode() == 429 || failure.statusCode() >= 500;
     }
 }

@@ -115,6 +115,11 @@ final class RemoteTable {
         }
     }
 
+    /** Takes a full answer for its first load. */
+    void beginAt(Changes loaded) {
+        hold(Version.NONE.replacedBy(loaded, restOf(loaded)), 0);
+    }
+
     Version load(Detail detail) {
         return load(detail, null);
     }

@@ -1,11 +1,15 @@
 package io.waybill.client;
 
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.client.transport.Call;
 import io.waybill.client.transport.RetryPolicy;
 import io.waybill.client.transport.Sender;
 import io.waybill.client.transport.Transport;
 import io.waybill.protocol.Finding;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +30,10 @@ import org.apache.iceberg.catalog.LoadContext;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.ErrorHandlers;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +66,26 @@ public final class WaybillCatalog extends RESTCatalog {
             return ours;
         }
         throw new IllegalArgumentException(name + " is a metadata table");
+    }
+
+    /** Loads up to 100 tables as they all were at one moment, so that they show all of a transaction or none of it. */
+    public LoadedTables loadTables(List<TableIdentifier> names) {
+        String body =
+                names.stream().map(TableIdentifierParser::toJson).collect(joining(",", "{\"identifiers\":[", "]}"));
+        JsonNode answer = sender().send(Call.post("v1/tables/load?max-snapshots=" + Version.LONG_HISTORY, body, null))
+                .orThrow(ErrorHandlers.tableErrorHandler())
+                .json();
+        List<WaybillTable> tables = new ArrayList<>();
+        for (TableIdentifier name : names) {
+            Changes version = Changes.of(answer.required("tables").required(tables.size()));
+            tables.add(wiring.table(name() + "." + name, name, version));
+        }
+        return new LoadedTables(List.copyOf(tables), answer.path("cursor").textValue());
+    }
+
+    /** The changes to all that the caller may read. */
+    public Events events() {
+        return new Events(sender(), "");
     }
 
     /**

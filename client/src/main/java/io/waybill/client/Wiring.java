@@ -132,7 +132,18 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     }
 
     WaybillTable table(String fullName, TableIdentifier name, Version held) {
-        var remote = new RemoteTable(
+        return new WaybillTable(remote(name, held), null, fullName, reporter);
+    }
+
+    /** A table at the version that a full answer describes. */
+    WaybillTable table(String fullName, TableIdentifier name, Changes loaded) {
+        RemoteTable remote = remote(name, Version.NONE);
+        remote.beginAt(loaded);
+        return new WaybillTable(remote, null, fullName, reporter);
+    }
+
+    private RemoteTable remote(TableIdentifier name, Version held) {
+        return new RemoteTable(
                 name,
                 paths(),
                 sender(),
@@ -141,7 +152,6 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
                 requireNonNull(connection).versions,
                 files,
                 held);
-        return new WaybillTable(remote, null, fullName, reporter);
     }
 
     @Override

@@ -73,6 +73,11 @@ public interface Ledger {
     /** When the ledger was restored from a backup, and so lost whatever came after it, or 0 if it never was. */
     long restoredAtMillis();
 
+    /** The cluster's id, in hexadecimal digits. A restore makes a new one. Known after {@link #sync}. */
+    default String cluster() {
+        return Long.toHexString(restoredAtMillis());
+    }
+
     /** False from a restore until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
     default boolean mayDeleteFiles() {
         return restoredAtMillis() == 0 || Takeover.isRecorded(this);

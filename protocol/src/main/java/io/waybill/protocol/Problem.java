@@ -30,7 +30,9 @@ public enum Problem {
     /** In place of a 503, for a commit that creates its table.  */
     CREATE_UNKNOWN(504, "CommitStateUnknownException"),
     /** The request was not applied, and the catalog cannot tell whether its work or its files are in the table. */
-    CANNOT_TELL(422, "CannotTellException");
+    CANNOT_TELL(422, "CannotTellException"),
+    /** The events after a cursor can no longer all be had. Only reads get it, so no key record holds it. */
+    CURSOR_EXPIRED(410, "CursorExpiredException");
 
     private final int status;
     private final String type;

@@ -12,6 +12,7 @@ import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Events;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Ledger;
@@ -90,6 +91,7 @@ public final class Node implements AutoCloseable {
     private final Catalog catalog;
     private final HealthScan health;
     private final HealthGauges healthGauges;
+    private final Events events;
     private final Metrics metrics = new Metrics();
     private final CarrierWatchdog carriers = new CarrierWatchdog(Node::halt);
     private final Listener listener;
@@ -131,6 +133,7 @@ public final class Node implements AutoCloseable {
         ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
 
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
+        events = new Events(ledger, Platform.system(this::commitDelay));
         admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
@@ -204,6 +207,7 @@ public final class Node implements AutoCloseable {
         LOG.info("Node {} is stopping", config.id());
         liveness.leave();
         listener.drain();
+        events.stop();
         Uninterruptibles.sleepUninterruptibly(stopDelay);
         listener.stop(TIME_TO_FINISH);
         release();
@@ -226,6 +230,10 @@ public final class Node implements AutoCloseable {
         Service routed = metrics.atEntry(router::route);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
+        all.add(Route.of(
+                "GET /v1/events",
+                Route.Access.READER,
+                call -> events.read(call.query(), access.eventsFor(call.principal()), call.abandoned())));
         Service entry = audit == null ? access.atEntry(routed) : audit.watch(access::atEntry, routed);
         all.addAll(new IcebergApi(entry, spareKeys, config.client(), config.warehouseNames(), delegation).routes());
         all.add(new Overview(

@@ -111,7 +111,9 @@ public final class Decider {
         Ticket ticket = new Ticket(
                 stored(own, caller.principal()),
                 fingerprint.high(),
-                caller.clearance().basis());
+                caller.clearance().basis(),
+                caller.principal().name(),
+                null);
         CompletableFuture<Void> mine = new CompletableFuture<>();
         if (running.putIfAbsent(ticket.key(), mine) != null) {
             awaitTwins(ticket.key(), mine);

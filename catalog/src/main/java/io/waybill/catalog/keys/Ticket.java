@@ -19,17 +19,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint tells its repeats from other uses of the key
  * @param basis the access rules that allowed it
+ * @param principal whom its events name
  * @param intent its sender's words for it, by which the key's other holders tell a rebuild from another change
  */
 public record Ticket(
         UUID key,
         long fingerprint,
         List<Condition.StartsWith> basis,
+        String principal,
         @Nullable String intent) {
     private static final int MAX_INTENT_LENGTH = 512;
 
     public Ticket(UUID key, long fingerprint, List<Condition.StartsWith> basis) {
-        this(key, fingerprint, basis, null);
+        this(key, fingerprint, basis, "", null);
     }
 
     public Ticket(UUID key, long fingerprint) {
@@ -38,12 +40,14 @@ public record Ticket(
 
     /** This ticket with the sender's intent, unless that is too long to keep in a key record. */
     public Ticket withIntent(@Nullable String sent) {
-        return sent == null || sent.length() > MAX_INTENT_LENGTH ? this : new Ticket(key, fingerprint, basis, sent);
+        return sent == null || sent.length() > MAX_INTENT_LENGTH
+                ? this
+                : new Ticket(key, fingerprint, basis, principal, sent);
     }
 
     /** Starts one try at the request, which applies only while it is still allowed. */
     public Transaction begin(Rows rows) {
-        Transaction transaction = new Transaction(rows);
+        Transaction transaction = new Transaction(rows, principal);
         basis.forEach(transaction::require);
         return transaction;
     }

@@ -1,5 +1,9 @@
 package io.waybill.catalog.keys;
 
+import com.google.common.collect.ImmutableList;
+import io.waybill.catalog.ClusterFormat;
+import io.waybill.catalog.events.Announcement;
+import io.waybill.catalog.events.Event;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -20,11 +24,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transaction {
     private final Rows rows;
+    private final String principal;
     private final List<Condition> conditions = new ArrayList<>();
     private final List<Edit> edits = new ArrayList<>();
+    private final List<byte[]> events = new ArrayList<>();
 
     public Transaction(Rows rows) {
+        this(rows, "");
+    }
+
+    /** @param principal whom its events name */
+    Transaction(Rows rows, String principal) {
         this.rows = rows;
+        this.principal = principal;
     }
 
     /**
@@ -78,22 +90,41 @@ public final class Transaction {
         edits.addAll(more);
     }
 
+    /** Has followers told of the change, if it applies. */
+    public void announce(Event event) {
+        events.add(event.pack());
+    }
+
     /** Drops the edits and keeps the conditions, since a refusal rests on the same reads but changes nothing. */
     public void discardEdits() {
         edits.clear();
+        events.clear();
     }
 
     public Command command(Command.@Nullable Claim claim) {
         // A client deletes its files at a refusal, so one that changed a table would break it.
         Invariant.check(
-                claim == null || edits.isEmpty() || !Outcome.isRefusal(claim.outcome()),
+                claim == null || (edits.isEmpty() && events.isEmpty()) || !Outcome.isRefusal(claim.outcome()),
                 "A refusal must change no row");
-        return new Command(claim, conditions, edits);
+        if (events.isEmpty()) {
+            return new Command(claim, conditions, edits);
+        }
+        // A command without its events must not land once followers can have a cursor.
+        return ClusterFormat.inForce(rows) >= Announcement.FIRST_FORMAT
+                ? new Command(claim, conditions, plus(edits, Announcement.of(principal, events)))
+                : new Command(claim, plus(conditions, ClusterFormat.isFirst()), edits);
+    }
+
+    private static <T> List<T> plus(List<T> list, T last) {
+        return ImmutableList.<T>builderWithExpectedSize(list.size() + 1)
+                .addAll(list)
+                .add(last)
+                .build();
     }
 
     /** Refuses edits that are more than one log entry can carry. */
     public void requireFit() {
-        long bytes = 0;
+        long bytes = events.stream().mapToLong(event -> event.length).sum();
         for (Edit edit : edits) {
             bytes += 64 + (edit instanceof Edit.Put put ? put.key().length + put.value().length : 0);
         }

@@ -10,12 +10,14 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Alteration;
 import io.waybill.tables.validity.PropertyRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,7 @@ public final class Namespaces {
         }
         locations.requireAllowed(namespace, Map.of(), properties);
         put(transaction, namespace, properties);
+        List<Namespace> created = new ArrayList<>(List.of(namespace));
         for (Namespace parent = Names.parentOf(namespace);
                 !parent.isEmpty() && !transaction.exists(Names.key(parent));
                 parent = Names.parentOf(parent)) {
@@ -55,7 +58,9 @@ public final class Namespaces {
                         "Namespace %s does not exist, and creating it needs the grant 'admin' on it".formatted(parent));
             }
             put(transaction, parent, Map.of());
+            created.addFirst(parent);
         }
+        created.forEach(it -> transaction.announce(Event.of(Event.Kind.CREATE_NAMESPACE, it, List.of())));
         return Outcome.done(describe(namespace, locations.addTo(namespace, properties)));
     }
 
@@ -75,9 +80,12 @@ public final class Namespaces {
         reply.putPOJO("updated", updates.keySet());
         ArrayNode removed = reply.putArray("removed");
         ArrayNode missing = reply.putArray("missing");
+        Map<String, String> before = Map.copyOf(properties);
         removals.forEach(key -> (properties.remove(key) == null ? missing : removed).add(key));
         properties.putAll(updates);
         put(transaction, namespace, properties);
+        transaction.announce(
+                Event.of(Event.Kind.UPDATE_NAMESPACE, namespace, Alteration.ofProperties(before, properties)));
         return Outcome.done(reply);
     }
 
@@ -88,6 +96,7 @@ public final class Namespaces {
             throw new Refusal(Problem.NAMESPACE_NOT_EMPTY, "Namespace " + namespace + " is not empty");
         }
         transaction.delete(Names.key(namespace));
+        transaction.announce(Event.of(Event.Kind.DROP_NAMESPACE, namespace, List.of()));
         return Outcome.done();
     }
 

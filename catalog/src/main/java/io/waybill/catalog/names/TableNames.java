@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
@@ -40,12 +41,17 @@ public final class TableNames {
         Names.move(transaction, from, to, Names.tableRow(tableId));
         new FormerName(from, nowMillis, tableId).record(transaction);
         new Changed(tableId, to).record(transaction);
+        if (!from.equals(to)) {
+            transaction.announce(Event.ofRename(Event.Kind.RENAME_TABLE, from, to, Uuids.of(transaction, tableId)));
+        }
         return Outcome.done();
     }
 
     public static Outcome drop(
             Transaction transaction, TableIdentifier name, boolean purge, Caller caller, long nowMillis) {
-        new Dropped(name, require(transaction, name, caller), nowMillis, purge).record(transaction);
+        long tableId = require(transaction, name, caller);
+        new Dropped(name, tableId, nowMillis, purge).record(transaction);
+        transaction.announce(Event.of(Event.Kind.DROP_TABLE, name, Uuids.of(transaction, tableId)));
         return Outcome.done();
     }
 
@@ -72,6 +78,7 @@ public final class TableNames {
         chosen.drop.undo(transaction);
         transaction.put(CheckRow.key(chosen.table.id()), CheckRow.unchecked(chosen.drop.atMillis()));
         new Changed(chosen.table.id(), name).record(transaction);
+        transaction.announce(Event.of(Event.Kind.UNDROP_TABLE, name, chosen.uuid()));
         return Outcome.done();
     }
 

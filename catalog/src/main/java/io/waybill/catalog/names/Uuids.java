@@ -4,13 +4,21 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.state.Definition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Finds tables by UUID, whatever has become of their names. Registering a table's file again gives a UUID several. */
 public final class Uuids {
     private Uuids() {}
+
+    /** The UUID of a table whose name a transaction has read. It is null only if that read is already stale. */
+    public static @Nullable String of(Transaction transaction, long tableId) {
+        Definition.Placement placement = Definition.placement(transaction.uncheckedRows(), tableId);
+        return placement == null ? null : placement.uuid();
+    }
 
     public static byte[] key(String uuid, long tableId) {
         return prefix(uuid).raw(row(tableId)).pack();

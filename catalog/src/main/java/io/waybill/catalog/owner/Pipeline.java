@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Waits;
+import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
@@ -218,11 +219,12 @@ public final class Pipeline {
     }
 
     /** Tries once to make a change of the catalog's own, which needs neither a key nor a turn. */
-    public @Nullable TableState maintain(long tableId, Change change, List<Condition> basis) {
-        Lane lane = lanes.of(tableId);
+    public @Nullable TableState maintain(Changed table, Change change, List<Condition> basis) {
+        Lane lane = lanes.of(table.tableId());
         try (Step step = newStep(new Transaction(ledger.rows()))) {
             basis.forEach(step.transaction()::require);
-            return locked(lane, () -> enqueue(lane, lane.tip(), step, change)).get();
+            return locked(lane, () -> enqueue(lane, lane.tip(), step, change, table.name()))
+                    .get();
         }
     }
 
@@ -270,15 +272,24 @@ public final class Pipeline {
         Lane.Link link = lane.nextWithFile(current.head().version());
         return link != null && hasRule(requireNonNull(link.table()), windows)
                 ? () -> link.step().awaitDecision() ? link.table() : null
-                : enqueue(lane, tip, step, (draft, _) -> withWindows(draft, windows));
+                : enqueue(lane, tip, step, (draft, _) -> withWindows(draft, windows), null);
     }
 
-    /** Builds and queues a change to one table, and returns the rest of the work, to be done without the lock. */
-    private Supplier<@Nullable TableState> enqueue(Lane lane, Lane.Tip tip, Step step, Change change) {
+    /**
+     * Builds and queues a change to one table, and returns the rest of the work, to be done without the lock.
+     *
+     * @param name for the change's event, or null if it shows the table as it was
+     */
+    private Supplier<@Nullable TableState> enqueue(
+            Lane lane, Lane.Tip tip, Step step, Change change, @Nullable TableIdentifier name) {
         Draft draft = lane.draft(tip, step.stamp());
         change.applyTo(draft, step.uploads());
         TableState table = draft.finish(change.needsFile(), step.uploads());
         step.transaction().edit(tip.rows().edits().all());
+        if (name != null) {
+            step.transaction()
+                    .announce(Event.of(name, table.definition().metadata().uuid(), draft.effect()));
+        }
         step.join(lane, tip, table);
         return () -> step.propose(ledger, null, null) instanceof Verdict.Applied ? table : null;
     }

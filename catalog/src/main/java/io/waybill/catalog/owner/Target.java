@@ -3,6 +3,7 @@ package io.waybill.catalog.owner;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Creator;
 import io.waybill.catalog.names.Dropped;
@@ -20,11 +21,14 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Confined;
+import io.waybill.tables.commit.register.Import;
 import io.waybill.tables.commit.runs.Extras;
 import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Uploads;
+import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Effect;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
@@ -269,6 +273,9 @@ final class Target {
         if (creates() && namedId != null) {
             change().requireNoLossOf(new Lineage(namedId, new Overlay(transaction.uncheckedRows(), List.of())));
         }
+        if (!registers()) {
+            draft.attributeTo(caller.principal().name());
+        }
         change().applyTo(draft, uploads);
         if (caller.key() == null) {
             repeats.requireNoResend(draft);
@@ -276,6 +283,7 @@ final class Target {
         repeats.record(draft, extras);
         TableState table =
                 draft.finish(change().needsFile() || requireNonNull(lane).loads.willWant(draft), uploads);
+        announce(draft, transaction);
         transaction.edit(draft.lineage().rows().edits().all());
 
         if (namedId != null && change.naming() != TableChange.Naming.KEEP) {
@@ -298,5 +306,30 @@ final class Target {
         }
         new Changed(table.id(), name).record(transaction);
         return table;
+    }
+
+    /** The snapshots of a table that is registered were committed elsewhere, by nobody known. */
+    private boolean registers() {
+        return change() instanceof Import file && file.isOfFile();
+    }
+
+    private void announce(Draft finished, Transaction transaction) {
+        Effect effect = finished.effect();
+        Authorship.record(finished, effect.alterations(), caller.principal().name());
+        if (creates() && namedId != null) {
+            transaction.announce(Event.of(Event.Kind.DROP_TABLE, name(), Uuids.of(transaction, namedId)));
+        }
+        String uuid = finished.definition().metadata().uuid();
+        transaction.announce(
+                switch (change.naming()) {
+                    case KEEP -> Event.of(name(), uuid, effect);
+                    case RELEASE -> Event.of(Event.Kind.UNREGISTER_TABLE, name(), uuid);
+                    case CREATE, ASSERT_CREATE, TAKE_OVER ->
+                        Event.of(
+                                registers() ? Event.Kind.REGISTER_TABLE : Event.Kind.CREATE_TABLE,
+                                name(),
+                                uuid,
+                                effect);
+                });
     }
 }

@@ -33,6 +33,7 @@ import io.waybill.tables.gzip.ExtendedObject;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.NoRoom;
+import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
@@ -146,12 +147,17 @@ public final class TableReads {
         if (request.parameters().containsKey("newest")) {
             return glance(request, positive(request, "newest"));
         }
+        return fromNewest(request, request.flag("file"), describer(request, request.table()));
+    }
+
+    /** Describes a version of a table as {@link #changes} does for this request. */
+    Function<TableState, Reply> describer(Request request, TableIdentifier name) {
         int maxSnapshots = positive(request, "max-snapshots");
         Long from = snapshotId(request, "from-snapshot");
-        return fromNewest(request, request.flag("file"), table -> {
+        return table -> {
             long held = tokens.versionIn(request.parameters().get("since"), table.id());
             String fields = "\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
-                    + fileFields(table, windows(request.table()).of(table.definition()));
+                    + fileFields(table, windows(name).of(table.definition()));
             boolean defersSchemas =
                     maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();
             if (table.head().extendsVersion(held)
@@ -166,7 +172,7 @@ public final class TableReads {
                             fields + "\"deferred\":true,",
                             MetadataJson.withoutHistory(table, from == null ? Long.MAX_VALUE : ordinalOf(table, from)))
                     : reply(fields, MetadataJson.whole(table));
-        });
+        };
     }
 
     /** Where a snapshot is or was in the list, or else the list's start. */
@@ -198,7 +204,7 @@ public final class TableReads {
                 request,
                 false,
                 table -> reply(
-                        sizesField(table),
+                        sizesField(table) + Authorship.fields(ledger.rows(), table, count),
                         MetadataJson.newest(table, count, table.head().version())));
     }
 

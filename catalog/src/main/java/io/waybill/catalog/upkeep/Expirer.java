@@ -86,7 +86,7 @@ public final class Expirer {
         do {
             expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), managed::retention, managed::grace);
         } while (expiry.isDue()
-                && pipeline.maintain(tableId, expiry, basis.conditions()) != null
+                && pipeline.maintain(changed, expiry, basis.conditions()) != null
                 && expiry.hasMore()
                 && ledger.now() < deadline);
         return true;

@@ -250,7 +250,7 @@ public final class TableChecks {
         // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
         Change change = broken.isEmpty() ? (_, _) -> {} : new IfRefsStay(table.refs(), broken);
         if (!broken.isEmpty() || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
-            TableState mended = pipeline.maintain(table.id(), change, basis.conditions());
+            TableState mended = pipeline.maintain(new Changed(table.id(), name), change, basis.conditions());
             if (mended == null) {
                 return false;
             }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Creator;
@@ -83,6 +84,7 @@ public final class Views {
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
         Creator.ofView(uuid).record(transaction, request.caller());
+        transaction.announce(Event.of(Event.Kind.CREATE_VIEW, name, null));
         return written(view, file, row);
     }
 
@@ -103,6 +105,7 @@ public final class Views {
                 newFile(transaction, request.table(), view, request, new Territory(base.location(), base.properties()));
         byte[] row = ViewRows.of(view, file);
         transaction.put(key, row);
+        transaction.announce(Event.of(Event.Kind.UPDATE_VIEW, request.table(), null));
         return written(view, file, row);
     }
 
@@ -122,6 +125,7 @@ public final class Views {
         Homes.keepForView(transaction, view.location());
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
+        transaction.announce(Event.of(Event.Kind.REGISTER_VIEW, name, null));
         return new Outcome.Done(ViewRows.reply(row));
     }
 
@@ -132,6 +136,9 @@ public final class Views {
         byte[] row = ViewRows.require(transaction.get(Names.key(from)), from);
         Creator.ofView(ViewRows.metadata(row).uuid()).requireIfDemanded(transaction, from, caller);
         Names.move(transaction, from, to, row);
+        if (!from.equals(to)) {
+            transaction.announce(Event.ofRename(Event.Kind.RENAME_VIEW, from, to, null));
+        }
         return Outcome.done();
     }
 
@@ -141,6 +148,7 @@ public final class Views {
         creator.requireIfDemanded(transaction, name, caller);
         creator.forget(transaction);
         transaction.delete(Names.key(name));
+        transaction.announce(Event.of(Event.Kind.DROP_VIEW, name, null));
         return Outcome.done();
     }
 

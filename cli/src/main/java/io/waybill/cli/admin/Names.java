@@ -35,12 +35,16 @@ final class Names {
     }
 
     static String tablePath(String name) {
+        return inUrl(name, "/v1/namespaces/%s/tables/%s");
+    }
+
+    /** @param template takes a table's namespace and then its own name */
+    static String inUrl(String name, String template) {
         List<String> levels = levels(name);
         if (levels.size() < 2 || levels.contains("")) {
             throw new Failure.Usage("A table is named namespace.table, not '" + name + "'.");
         }
-        return "/v1/namespaces/" + encodeLevels(levels.subList(0, levels.size() - 1)) + "/tables/"
-                + encode(levels.getLast());
+        return template.formatted(encodeLevels(levels.subList(0, levels.size() - 1)), encode(levels.getLast()));
     }
 
     static String ofNamespace(JsonNode levels) {

@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -45,6 +46,22 @@ class Output {
         if (!json && !rows.isEmpty()) {
             table(rows, fields);
         }
+    }
+
+    /** Prints a second table under the first, if it has rows. JSON is one value, so it is left out there. */
+    void furtherTable(JsonNode rows, String... fields) {
+        if (!json && !rows.isEmpty()) {
+            command.commandLine().getOut().print('\n');
+            table(rows, fields);
+        }
+    }
+
+    /** Prints part of a result that may never end, one object a line. Returns false once the output is closed. */
+    boolean lines(JsonNode objects, Function<JsonNode, String> asText) {
+        PrintWriter out = command.commandLine().getOut();
+        objects.forEach(object -> out.print(Terminal.safe(json ? object.toString() : asText.apply(object)) + '\n'));
+        // The standard stream keeps a broken pipe to itself.
+        return !out.checkError() && !System.out.checkError();
     }
 
     /** Prints an object, one field a line. */

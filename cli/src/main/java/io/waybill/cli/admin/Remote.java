@@ -32,16 +32,25 @@ final class Remote extends Output {
 
     /** For a call that a healthy node answers at once. */
     NodeClient client() {
-        return client(Duration.ofSeconds(30));
+        return client(uris, Duration.ofSeconds(30));
     }
 
     /** For a call that copies or reads a node's whole state. */
     NodeClient patientClient() {
-        return client(Duration.ofHours(1));
+        return client(uris, Duration.ofHours(1));
     }
 
-    private NodeClient client(Duration usualTimeout) {
+    /** For a command that moves from node to node by itself, and so need not wait long for one. */
+    NodeClient clientOf(int node) {
+        return client(List.of(uris.get(node)), Duration.ofSeconds(10));
+    }
+
+    int nodeCount() {
+        return uris.size();
+    }
+
+    private NodeClient client(List<URI> nodes, Duration usualTimeout) {
         return login.apply(
-                new NodeClient(uris, timeoutSeconds > 0 ? Duration.ofSeconds(timeoutSeconds) : usualTimeout));
+                new NodeClient(nodes, timeoutSeconds > 0 ? Duration.ofSeconds(timeoutSeconds) : usualTimeout));
     }
 }

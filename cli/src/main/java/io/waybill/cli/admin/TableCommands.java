@@ -28,7 +28,7 @@ public final class TableCommands {
 
     @Command(description = "Show a table's columns.")
     void schema(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
-        JsonNode metadata = metadata(remote, table, 1);
+        JsonNode metadata = newest(remote, table, 1).path("metadata");
         for (JsonNode schema : metadata.path("schemas")) {
             if (schema.path("schema-id").equals(metadata.path("current-schema-id"))) {
                 remote.table(schema.path("fields"), "id", "name", "required", "type");
@@ -36,7 +36,7 @@ public final class TableCommands {
         }
     }
 
-    @Command(description = "Show a table's snapshots, newest first.")
+    @Command(description = "Show a table's snapshots and other changes, and who made them, newest first.")
     void history(
             @Mixin Remote remote,
             @Parameters(paramLabel = TABLE) String table,
@@ -46,10 +46,30 @@ public final class TableCommands {
                             defaultValue = "20",
                             converter = Arguments.Positive.class,
                             description = "Default: 20.")
-                    int limit) {
+                    int limit,
+            @Option(names = "--changes", description = "Show only the changes to columns, properties and refs.")
+                    boolean onlyChanges) {
+        JsonNode newest = newest(remote, table, limit);
+        ArrayNode changes = Output.object().arrayNode();
+        newest.path("alterations").forEach(alteration -> changes.insert(0, changesRow(alteration)));
+        if (onlyChanges) {
+            remote.table(changes, "at-ms", "principal", "changes");
+            return;
+        }
         ArrayNode rows = Output.object().arrayNode();
-        metadata(remote, table, limit).path("snapshots").forEach(snapshot -> rows.insert(0, historyRow(snapshot)));
-        remote.table(rows, "sequence", "snapshot-id", "at-ms", "operation", "added-rows", "total-rows", "writer");
+        newest.at("/metadata/snapshots")
+                .forEach(snapshot -> rows.insert(0, historyRow(snapshot, newest.path("principals"))));
+        remote.table(
+                rows,
+                "sequence",
+                "snapshot-id",
+                "at-ms",
+                "operation",
+                "added-rows",
+                "total-rows",
+                "writer",
+                "principal");
+        remote.furtherTable(changes, "at-ms", "principal", "changes");
     }
 
     @Command(description = "Show the busiest tables of the last minute.")
@@ -108,10 +128,8 @@ public final class TableCommands {
         remote.done(table + " is served as it is.");
     }
 
-    private static JsonNode metadata(Remote remote, String table, int snapshots) {
-        return remote.client()
-                .get(Names.tablePath(table) + "/changes?newest=" + snapshots)
-                .path("metadata");
+    private static JsonNode newest(Remote remote, String table, int snapshots) {
+        return remote.client().get(Names.tablePath(table) + "/changes?newest=" + snapshots);
     }
 
     private static void listInto(ArrayNode rows, NodeClient client, String namespace) {
@@ -136,7 +154,14 @@ public final class TableCommands {
         } while (!token.isEmpty());
     }
 
-    private static JsonNode historyRow(JsonNode snapshot) {
+    private static JsonNode changesRow(JsonNode alteration) {
+        ObjectNode row = Output.object();
+        row.set("at-ms", alteration.get("time-ms"));
+        row.set("principal", alteration.get("principal"));
+        return row.put("changes", EventsCommand.describe(alteration.path("changes")));
+    }
+
+    private static JsonNode historyRow(JsonNode snapshot, JsonNode principals) {
         JsonNode summary = snapshot.path("summary");
         ObjectNode row = Output.object();
         row.set("sequence", snapshot.get("sequence-number"));
@@ -146,6 +171,7 @@ public final class TableCommands {
         row.set("added-rows", summary.get("added-records"));
         row.set("total-rows", summary.get("total-records"));
         row.set("writer", summary.get("waybill.writer"));
+        row.set("principal", principals.get(snapshot.path("snapshot-id").asText()));
         return row;
     }
 }

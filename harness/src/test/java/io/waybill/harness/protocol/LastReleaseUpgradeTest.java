@@ -59,6 +59,9 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
                     .mapToObj(number -> catalog.createTable(TableIdentifier.of("db", "mixed" + number), Commit.SCHEMA))
                     .toList();
             for (LocalService node : cluster.nodes()) {
+                if (node.equals(cluster.nodes().getLast())) {
+                    assertThat(admin().get("/v1/events").text()).contains("Events begin once every member");
+                }
                 node.restart();
                 commitThroughEveryRunningNode(tables);
                 assertThat(succeed(admin().get("/v1/admin/hashes"))
@@ -70,6 +73,10 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
                 commitThroughEveryRunningNode(tables);
                 node.start().awaitReady();
             }
+            String cursor = succeed(admin().get("/v1/events")).get("cursor").asText();
+            commit(admin(), "/v1/namespaces/db/tables/mixed0/append", Bodies.append(tables.getFirst(), List.of()));
+            assertThat(succeed(admin().get("/v1/events?after=" + cursor)).findValuesAsText("name"))
+                    .containsExactly("mixed0");
             tables.forEach(table -> Lake.assertHolds(table, rows.get(table)));
             assertThat(checkedStatuses)
                     .as("what old and new owners said to checks")

@@ -61,7 +61,8 @@ class SecurityTest {
     /** Names something to change for every operation. */
     private static final String ANY_CHANGE = """
             {"name": "t", "namespace": ["private"], "principal": "oidc:x", "level": "read",
-             "source": %1$s, "destination": %1$s, "table-changes": [{"identifier": %1$s}]}
+             "source": %1$s, "destination": %1$s, "identifiers": [{"namespace": ["private"], "name": "t"}],
+             "table-changes": [{"identifier": %1$s}]}
             """.formatted("{\"namespace\": [\"private\"], \"name\": \"t\"}");
 
     private static MockProvider provider;
@@ -123,7 +124,7 @@ class SecurityTest {
             }
             assertThat(call(stranger, route)).as(endpoint).isEqualTo(403);
             if (!endpoint.matches(
-                    "GET /(metrics|v1/(config|catalog|nodes|namespaces|table-health|keys/.*|admin/grants))|.*/metrics")) {
+                    "GET /(metrics|v1/(config|catalog|events|nodes|namespaces|table-health|keys/.*|admin/grants))|.*/metrics")) {
                 assertThat(call(neighbour, route)).as(endpoint).isEqualTo(403);
             }
         }

@@ -230,7 +230,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         return replication.status();
     }
 
-    /** The cluster's id. A restore makes a new one. */
+    @Override
     public String cluster() {
         return Long.toHexString(directory.cluster());
     }

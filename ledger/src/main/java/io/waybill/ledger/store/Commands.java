@@ -30,6 +30,7 @@ public final class Commands {
     private static final int DELETE = 5;
     private static final int DELETE_RANGE = 6;
     private static final int NOTE = 7;
+    private static final int APPEND = 8;
 
     private Commands() {}
 
@@ -93,6 +94,7 @@ public final class Commands {
             case Edit.DeleteRange(byte[] from, byte[] to) ->
                 out.tag(DELETE_RANGE).bytes(from).bytes(to);
             case Edit.Note(byte[] key, byte[] value) -> out.tag(NOTE).bytes(key).bytes(value);
+            case Edit.Append(byte[] value) -> out.tag(APPEND).bytes(value);
         };
     }
 
@@ -113,6 +115,7 @@ public final class Commands {
             case DELETE -> new Edit.Delete(in.bytes());
             case DELETE_RANGE -> new Edit.DeleteRange(in.bytes(), in.bytes());
             case NOTE -> new Edit.Note(in.bytes(), in.bytes());
+            case APPEND -> new Edit.Append(in.bytes());
             default -> throw unknown("edit", kind);
         };
     }

@@ -4,6 +4,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Command.Claim;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.Feed;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
@@ -55,6 +56,7 @@ public sealed class Replica permits Store {
         List<@Nullable Verdict> verdicts = new ArrayList<>(entries.size());
         Batch batch = new Batch();
         View state = batch.over(stored);
+        FeedWriter feed = new FeedWriter(rows());
         Position at = position;
         for (Entry entry : entries) {
             Command command = commands.next();
@@ -62,7 +64,12 @@ public sealed class Replica permits Store {
                 verdicts.add(null);
             } else {
                 at = at.after(entry);
-                verdicts.add(decide(command, state, batch, at));
+                verdicts.add(decide(command, state, batch, feed, at));
+            }
+        }
+        for (Feed.Block block : feed.blocks()) {
+            for (Edit edit : block.edits()) {
+                make(edit, batch, feed, at.index(), block.timeMillis());
             }
         }
         at.writeTo(batch);
@@ -151,7 +158,7 @@ public sealed class Replica permits Store {
                 .toList();
     }
 
-    private static Verdict decide(Command command, View state, Batch batch, Position at) {
+    private static Verdict decide(Command command, View state, Batch batch, FeedWriter feed, Position at) {
         Claim claim = command.claim();
         Verdict byKey = claim == null ? null : KeyRecords.judge(state, claim.key(), at);
         if (byKey != null) {
@@ -163,18 +170,21 @@ public sealed class Replica permits Store {
                 return new Verdict.Stale();
             }
         }
-        for (Edit edit : command.edits()) {
-            switch (edit) {
-                case Edit.Put(byte[] key, byte[] value) -> batch.put(Space.ROWS, key, value);
-                case Edit.Delete(byte[] key) -> batch.delete(Space.ROWS, key);
-                case Edit.DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(Space.ROWS, from, to);
-                case Edit.Note(byte[] key, byte[] value) -> Notes.add(batch, key, value, at.timeMillis());
-            }
-        }
+        command.edits().forEach(edit -> make(edit, batch, feed, at.index(), at.timeMillis()));
         if (claim != null) {
             KeyRecords.add(batch, claim, at.timeMillis());
         }
         return new Verdict.Applied();
+    }
+
+    private static void make(Edit edit, Batch batch, FeedWriter feed, long index, long timeMillis) {
+        switch (edit) {
+            case Edit.Put(byte[] key, byte[] value) -> batch.put(Space.ROWS, key, value);
+            case Edit.Delete(byte[] key) -> batch.delete(Space.ROWS, key);
+            case Edit.DeleteRange(byte[] from, byte[] to) -> batch.deleteRange(Space.ROWS, from, to);
+            case Edit.Note(byte[] key, byte[] value) -> Notes.add(batch, key, value, timeMillis);
+            case Edit.Append(byte[] value) -> feed.append(value, index, timeMillis);
+        }
     }
 
     /**

@@ -314,6 +314,7 @@ class ModelTest {
                     case Edit.Delete delete -> rows.remove(delete.key());
                     case Edit.DeleteRange range -> rows.keySet().removeIf(key -> within(key, range.from(), range.to()));
                     case Edit.Note note -> notes.put(note.key(), new Note(note.value(), now));
+                    case Edit.Append _ -> throw new AssertionError("FeedTest has the model of the feed");
                 }
             }
             if (claim != null) {

@@ -73,6 +73,7 @@ public final class IcebergApi {
             route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
             route("POST " + TABLE + "/accept", Operation.ACCEPT_TABLE),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
+            route("POST /v1/tables/load", Operation.LOAD_TABLES),
             route("POST /v1/tables/rename", Operation.RENAME_TABLE),
             route("POST /v1/transactions/commit", Operation.COMMIT_TRANSACTION),
             route("POST /v1/transactions/append", Operation.APPEND_TRANSACTION),

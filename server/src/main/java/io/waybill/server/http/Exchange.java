@@ -118,9 +118,10 @@ final class Exchange {
         }
     }
 
-    /** Whether a body of this size is kept. A reader's can only be a report of metrics, which nobody looks at. */
+    /** Whether a body of this size is kept. A report of metrics may be large, but nobody looks at it. */
     private static boolean keeps(Route route, long bytes) {
-        boolean mayBeLarge = route.access() == Route.Access.WRITER || route.access() == Route.Access.READER;
+        boolean mayBeLarge =
+                route.access() == Route.Access.WRITER || route.path().endsWith("{table}/metrics");
         if (bytes > (mayBeLarge ? MAX_BODY : MAX_OTHER_BODY)) {
             String limit = mayBeLarge ? (MAX_BODY >> 20) + " MB" : (MAX_OTHER_BODY >> 10) + " KB";
             throw new Rejection(Problem.TOO_LARGE, "This request's body may be %s at most".formatted(limit));

@@ -3,6 +3,7 @@ package io.waybill.server.security;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Events;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
@@ -18,6 +19,9 @@ public interface AccessControl {
 
     /** Its own endpoints. */
     List<Route> routes();
+
+    /** Which events a principal may see. */
+    Events.Access eventsFor(Principal principal);
 
     /** Wraps an endpoint, if it is one that the receiving node serves by itself. */
     Route guard(Route route);

@@ -48,6 +48,13 @@ final class NamedScopes {
         return scopes.getFirst();
     }
 
+    /** The tables that are to be loaded together. A reader's body is short, which bounds them. */
+    static List<Scope> identifiers(byte[] body) throws IOException {
+        List<Scope> scopes = new ArrayList<>();
+        read(body, "identifiers", list -> each(list, in -> scopes.add(identifier(in))));
+        return scopes;
+    }
+
     static List<Scope> tablesOfTransaction(byte[] body) throws IOException {
         List<Scope> scopes = new ArrayList<>();
         read(

@@ -67,6 +67,10 @@ final class Needs {
                 NamedScopes.tablesOfTransaction(body).stream()
                         .map(table -> need(WRITE, table))
                         .toList();
+            case LOAD_TABLES ->
+                NamedScopes.identifiers(body).stream()
+                        .map(table -> need(READ, table))
+                        .toList();
             case CREATE_NAMESPACE -> List.of(need(ADMIN, NamedScopes.namespace(body)));
             case UPDATE_NAMESPACE,
                     DROP_NAMESPACE,

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Events;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
@@ -71,6 +72,14 @@ public final class OpenAccess implements AccessControl {
     @Override
     public List<Route> routes() {
         return List.of();
+    }
+
+    @Override
+    public Events.Access eventsFor(Principal principal) {
+        return () -> {
+            Parallel.await(knownOpen());
+            return _ -> true;
+        };
     }
 
     @Override

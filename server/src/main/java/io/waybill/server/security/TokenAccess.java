@@ -4,6 +4,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.events.Events;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
@@ -58,6 +59,11 @@ public final class TokenAccess implements AccessControl {
         List<Route> routes = new ArrayList<>(new AccessApi(rules, new RuleEditor(ledger, rules)).routes());
         routes.add(new TokenApi(gate.tokens(), rules).route());
         return routes;
+    }
+
+    @Override
+    public Events.Access eventsFor(Principal principal) {
+        return new EventFilter(rules, principal);
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.validity.SnapshotRules;
 import io.waybill.tables.validity.Texts;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -62,6 +63,7 @@ public final class Draft {
     private final long nowMillis;
     private final Overlay rows;
     private final Lineage lineage;
+    private final @Nullable Definition baseDefinition;
     private final Map<String, SnapshotRef> baseRefs;
     private final Refs refs;
     private final DraftWindow window;
@@ -84,6 +86,8 @@ public final class Draft {
     private long newestEntryMillis;
     private long adoptedAtMillis;
     private @Nullable SnapshotInfo lastAdded;
+    private @Nullable String operation;
+    private String principal = "";
     private boolean mainMoved;
     private boolean rebased;
     private boolean blind;
@@ -107,13 +111,12 @@ public final class Draft {
         this.snapshotsAdded = base.snapshotsAdded();
         this.loggedAtMillis = base.loggedAtMillis();
         this.timeMillis = nowMillis;
+        this.baseDefinition = table == null ? null : table.definition();
         this.baseRefs = table == null ? Map.of() : table.refs();
         this.refs = new Refs(baseRefs);
         this.window =
                 new DraftWindow(this, table == null ? null : table.excerpt().get());
-        if (table != null) {
-            this.definition = table.definition();
-        }
+        this.definition = baseDefinition;
     }
 
     public long tableId() {
@@ -186,6 +189,11 @@ public final class Draft {
     /** Notes that the appends which it gets from now on do not depend on what the table holds. */
     public void markBlind() {
         blind = true;
+    }
+
+    /** Notes who commits the snapshots that it gets from now on. */
+    public void attributeTo(String committer) {
+        principal = committer;
     }
 
     public boolean isRebased() {
@@ -277,6 +285,24 @@ public final class Draft {
                 : new Receipt(tableId, version, stamp, lastAdded.id(), lastAdded.sequenceNumber());
     }
 
+    /** What it has done so far. A new table has altered nothing, and its snapshot is its current one. */
+    public Effect effect() {
+        if (baseDefinition == null) {
+            Long main = headOf(SnapshotRef.MAIN_BRANCH);
+            return new Effect(null, main, main == null ? null : SnapshotRef.MAIN_BRANCH, List.of());
+        }
+        List<Alteration> alterations = new ArrayList<>();
+        if (definedAt == version) {
+            alterations.addAll(
+                    Alteration.between(baseDefinition.metadata(), definition().metadata()));
+        }
+        if (!expired.isEmpty()) {
+            alterations.add(new Alteration("expire-snapshots", "", Integer.toString(expired.size())));
+        }
+        return new Effect(operation, lastAdded == null ? null : lastAdded.id(), null, alterations)
+                .withRefs(touchedRefs, baseRefs, refs);
+    }
+
     public void define(TableMetadata metadata, Warehouse warehouse) {
         Definition before = definition;
         Definition after = Refusal.ifInvalid(() -> Definition.write(metadata, before, tableId, rows));
@@ -305,13 +331,14 @@ public final class Draft {
         }
         Invariant.check(!added.containsKey(snapshot.id()), "Snapshot %d must be added only once", snapshot.id());
         long ordinal = lists.add(ListKind.SNAPSHOTS, snapshot.id(), snapshot.json());
-        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind);
+        lineage.add(snapshot, ordinal, stamp, ++snapshotsAdded, source, liveFiles, blind, principal);
         raiseCounters(
                 snapshot.sequenceNumber(),
                 counter(requireNonNullElse(snapshot.firstRowId(), 0L))
                         + counter(requireNonNullElse(snapshot.addedRows(), 0L)));
         added.put(snapshot.id(), Math.min(snapshot.timestampMillis(), nowMillis + MAX_CLOCK_LEAD_MILLIS));
         lastAdded = snapshot;
+        operation = Effect.operationWith(operation, snapshot);
     }
 
     /** Neither counter ever falls. */

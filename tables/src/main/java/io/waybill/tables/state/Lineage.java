@@ -29,6 +29,7 @@ public final class Lineage {
      * @param liveFiles those that its manifest list counts, or 0 if it was registered or an earlier release landed it
      * @param lastNonAppend the serial of the newest among it and its ancestors that is not known to be an append, or 0
      * @param lastNonBlind the same for an append that did not depend on what the table held
+     * @param principal who committed it, or empty if that is not known
      */
     public record Landed(
             Receipt receipt,
@@ -41,6 +42,7 @@ public final class Lineage {
             long liveFiles,
             long lastNonAppend,
             long lastNonBlind,
+            String principal,
             boolean retained) {
         public Ancestry.Place place() {
             return new Ancestry.Place(line, serial);
@@ -82,6 +84,7 @@ public final class Lineage {
                 in.hasMore() ? in.number() : 0,
                 in.hasMore() ? in.number() : serial,
                 in.hasMore() ? in.number() : serial,
+                in.hasMore() ? in.text() : "",
                 row != null);
     }
 
@@ -152,7 +155,8 @@ public final class Lineage {
             long serial,
             long source,
             long liveFiles,
-            boolean isBlind) {
+            boolean isBlind,
+            String principal) {
         long parentId = requireNonNullElse(snapshot.parentId(), Receipt.NO_SNAPSHOT);
         Landed parent = snapshot.parentId() == null ? null : landed(parentId);
         Packer out = new Packer()
@@ -175,7 +179,7 @@ public final class Lineage {
                 .number(liveFiles)
                 .number(!appends ? serial : parent == null ? 0 : parent.lastNonAppend)
                 .number(!appends || !isBlind ? serial : parent == null ? 0 : parent.lastNonBlind);
-        rows.put(key(snapshot.id()), out.pack());
+        rows.put(key(snapshot.id()), out.text(principal).pack());
     }
 
     /** Returns whether the table had the snapshot. */

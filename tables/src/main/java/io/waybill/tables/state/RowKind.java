@@ -17,6 +17,8 @@ public enum RowKind {
     ADOPTED('b'),
     /** By slot: recent metadata files that left the log at a gap, for a purge. */
     UNLOGGED('u'),
+    /** By ring and slot: who altered the table, and how. By ring alone: how many have been. See {@link Authorship}. */
+    ALTERED('A'),
     REF('r'),
     /** Notes, by ref and perhaps a snapshot id: its {@link FormerHeads}. */
     FORMER_HEAD('R'),

@@ -59,6 +59,12 @@ public record TableState(
         });
     }
 
+    /** The version in a frozen view of the rows, which must have this one or a later one. */
+    public TableState asIn(Rows rows, Ledger ledger) {
+        Head then = requireNonNull(Head.read(rows, id));
+        return then.isSameVersion(head) ? this : new Reading(ledger, rows, id, then, this, () -> {}).table();
+    }
+
     /** Brings all of its history into memory, or throws {@link Superseded}. Refuses if no metadata file can hold it. */
     public void readHistory() {
         if (!FileLimit.fits(definition, this::list)) {

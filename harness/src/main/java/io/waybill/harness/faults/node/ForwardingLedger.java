@@ -72,4 +72,9 @@ class ForwardingLedger implements Ledger {
     public long restoredAtMillis() {
         return real.restoredAtMillis();
     }
+
+    @Override
+    public String cluster() {
+        return real.cluster();
+    }
 }

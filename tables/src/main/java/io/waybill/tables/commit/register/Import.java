@@ -95,6 +95,10 @@ public final class Import implements Change {
         }));
     }
 
+    public boolean isOfFile() {
+        return metadata.metadataFileLocation() != null;
+    }
+
     @Override
     public void prepare(Draft likelyBase) {
         var _ = files(likelyBase);
