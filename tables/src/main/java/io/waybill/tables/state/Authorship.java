@@ -48,10 +48,7 @@ public final class Authorship {
         return fields(
                 rows,
                 table,
-                table
-                        .list(ListKind.SNAPSHOTS)
-                        .newest(count, Entry.firstOrdinalOf(table.head().version() + 1))
-                        .stream()
+                table.list(ListKind.SNAPSHOTS).newest(count, table.head().version()).stream()
                         .map(Entry::snapshotId),
                 count);
     }
