@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Turns for writers that may read the list of each snapshot that has overtaken them, at 80 ms a list. */
 class RevalidationsTest extends OnOneTable {
@@ -78,9 +79,17 @@ class RevalidationsTest extends OnOneTable {
         assertThat(rowDelta.attempt(overtakers)).isTrue();
     }
 
-    @Test
-    void anotherThreadsLoadDoesNotMakeASlowValidationLookQuick() {
-        Statement overwrite = loser(true, 60);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anotherThreadsLoadDoesNotMakeASlowValidationLookQuick(boolean takesItsTurn) {
+        Statement overwrite = loser(true, 70);
+        if (takesItsTurn) {
+            // The retry's own load is then taken for the one that follows this commit.
+            try (Turns.Pass other =
+                    turns.pass(List.of(NAME), new Writer("writer" + overwrite.id, -2L, false, null), false)) {
+                other.used();
+            }
+        }
         overwrite.beforeSending = overwrite::load;
 
         assertThat(overwrite.attempt(10)).isFalse();
@@ -110,6 +119,15 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail("Nothing in its request tells it from a validation that will fail and abandon its turn")
+    void aValidLongValidationLandsSoonAfterAnotherWasAbandoned() {
+        loser(true, 15).load();
+        abandonTurnBesideAnAppend();
+
+        assertThat(loser(true, 15).attempt(15)).isTrue();
+    }
+
+    @Test
     void aTurnAllowsForTheCommitsThatLandWhileItsLoadWaits() {
         Statement overwrite = loser(true, 1);
         Turns.Pass running = turns.pass(List.of(NAME), appender(), false);
@@ -126,7 +144,7 @@ class RevalidationsTest extends OnOneTable {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aNodeTimesItsReadsAndAllowsForThemOnlyWithIcebergsJavaLibrary(boolean isJava) {
-        var overwrite = Prepared.of(
+        var rowDelta = Prepared.of(
                         table,
                         it -> it.newRowDelta()
                                 .addDeletes(FileMetadata.deleteFileBuilder(table.spec())
@@ -138,7 +156,7 @@ class RevalidationsTest extends OnOneTable {
                                 .commit())
                 .request();
         if (!isJava) {
-            snapshotIn(overwrite).withObjectProperty("summary").remove("iceberg-version");
+            snapshotIn(rowDelta).withObjectProperty("summary").remove("iceberg-version");
         }
         append(30);
         Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
@@ -146,7 +164,7 @@ class RevalidationsTest extends OnOneTable {
         catalog.beforeRead = location -> clock.advance(location.contains("/snap-") ? READ : Duration.ZERO);
         Caller writer = catalog.caller("writer", catalog.newKey(), null);
 
-        Reply lost = node.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), overwrite.toString(), writer));
+        Reply lost = node.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), rowDelta.toString(), writer));
         node.handle(catalog.request(Operation.LOAD_TABLE, NAME.name(), "", writer));
         clock.advance(Duration.ofSeconds(2));
 

@@ -66,13 +66,18 @@ record Pace(Duration need, boolean retries, @Nullable Grant lastTurn) {
                 : null;
     }
 
-    /** A retry that is known by its snapshot began with its turn. So did a transaction, which loads as it goes. */
-    Duration took(Arrival commit) {
+    /** A transaction loads as it goes, so it began with its turn. A retry that is known by its snapshot began no later. */
+    private Duration took(Arrival commit) {
+        if (lastTurn == null) {
+            return commit.sinceLoad;
+        }
+        Duration sinceTurn = Duration.ofNanos(commit.atNanos - lastTurn.atNanos);
+        if (commit.isTransaction) {
+            return sinceTurn;
+        }
         Long snapshotId = commit.writer.snapshotId();
-        return lastTurn != null
-                        && (commit.isTransaction
-                                || (snapshotId != null && snapshotId.equals(lastTurn.holder.snapshotId())))
-                ? Duration.ofNanos(commit.atNanos - lastTurn.atNanos)
+        return snapshotId != null && snapshotId.equals(lastTurn.holder.snapshotId())
+                ? Comparators.max(sinceTurn, commit.sinceLoad)
                 : commit.sinceLoad;
     }
 }

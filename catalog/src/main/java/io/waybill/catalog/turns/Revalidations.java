@@ -52,8 +52,18 @@ final class Revalidations {
     /** @param ownWork the least that a retry should take if it reads nothing more */
     private record FirstAttempt(long parentSerial, Duration ownWork) {}
 
-    /** @param retryNanos when the next attempt began, as far as is known */
-    private record LostAttempt(FirstAttempt first, long parentSerial, boolean readsEachSnapshot, long retryNanos) {}
+    /** @param retryNanos when its client's first load since was answered, before which no retry can have begun */
+    private record LostAttempt(
+            FirstAttempt first,
+            long parentSerial,
+            boolean readsEachSnapshot,
+            long lostNanos,
+            @Nullable Long retryNanos) {
+        LostAttempt afterLoad(long nowNanos) {
+            return new LostAttempt(
+                    first, parentSerial, readsEachSnapshot, lostNanos, requireNonNullElse(retryNanos, nowNanos));
+        }
+    }
 
     Revalidations(Ledger ledger, Supplier<Duration> typicalRead) {
         this.ledger = ledger;
@@ -79,17 +89,14 @@ final class Revalidations {
         Duration leastReading =
                 timeToRead(parent.serial() - first.parentSerial).multipliedBy(2).dividedBy(3);
         boolean reads = took.compareTo(first.ownWork.plus(leastReading)) >= 0;
-        lastAttempts.put(key, new LostAttempt(first, parent.serial(), reads, nowNanos));
+        lastAttempts.put(key, new LostAttempt(first, parent.serial(), reads, nowNanos, null));
     }
 
-    /** A load that is taken for this commit's retry is being answered. */
-    void retrying(TableIdentifier table, Writer loser, long nowNanos) {
+    /** A load is being answered to the client whose commit lost. */
+    void loaded(TableIdentifier table, Writer loser, long nowNanos) {
         Key key = keyOf(table, loser);
         if (key != null) {
-            lastAttempts
-                    .asMap()
-                    .computeIfPresent(
-                            key, (_, it) -> new LostAttempt(it.first, it.parentSerial, it.readsEachSnapshot, nowNanos));
+            lastAttempts.asMap().computeIfPresent(key, (_, lost) -> lost.afterLoad(nowNanos));
         }
     }
 
@@ -97,7 +104,7 @@ final class Revalidations {
     Optional<Long> startOf(TableIdentifier table, Writer writer) {
         return Optional.ofNullable(keyOf(table, writer))
                 .map(lastAttempts::getIfPresent)
-                .map(LostAttempt::retryNanos);
+                .map(lost -> requireNonNullElse(lost.retryNanos, lost.lostNanos));
     }
 
     /** For a retry that began now. */

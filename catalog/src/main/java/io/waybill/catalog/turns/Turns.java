@@ -28,10 +28,9 @@ import org.apache.iceberg.catalog.TableIdentifier;
  * next load until its commit is queued or a bounded time has passed. Loads call {@link #beforeLoad} and commits call
  * {@link #pass}, each on its request's thread, which may block there.
  *
- * <p>{@link Claims} says who is owed a turn, {@link Pace} and {@link Revalidations} how long it is,
- * and {@link Lines} who has one and who waits. A table
- * gives one turn at a time, and a load waits only if it is owed one. Turns serve only fairness, so one that is
- * lost or spoiled costs a retry.
+ * <p>{@link Claims} says who is owed a turn, {@link Pace} and {@link Revalidations} how long it is, and {@link Lines}
+ * who has one and who waits. A table gives one turn at a time, and a load waits only if it is owed one. Turns serve only
+ * fairness, so one that is lost or spoiled costs a retry.
  */
 public final class Turns {
     private static final Duration SHORTEST = Duration.ofMillis(150);
@@ -155,11 +154,11 @@ public final class Turns {
                 claim = ofHost;
             }
         }
-        if (claim != null && !lines.isHeldBy(table, client)) {
-            redeem(table, claim);
-            if (claim.takesTurn()) {
-                revalidations.retrying(table, claim.loss().writer(), platform.nanoTime());
+        if (claim != null) {
+            if (!lines.isHeldBy(table, client)) {
+                redeem(table, claim);
             }
+            revalidations.loaded(table, claim.loss().writer(), platform.nanoTime());
         }
         loadedAt.put(new Claimant(table, client), platform.nanoTime());
         if (!host.equals(client)) {
