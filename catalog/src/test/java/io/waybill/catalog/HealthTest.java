@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.health.TableHealth;
 import io.waybill.protocol.Finding;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What the catalog finds wrong with tables, and in which order. */
 class HealthTest {
     private final TestCatalog catalog = new TestCatalog();
-    private final HealthScan scan = new HealthScan(catalog.ledger, Platform.system());
+    private final HealthScan scan = new HealthScan(catalog.ledger, Runnable::run, () -> {});
 
     @Test
     void theWorstTableComesFirstAndNoFileIsReadOrWritten() {
@@ -66,14 +65,15 @@ class HealthTest {
     @Test
     void aTableIsNotShownUnderANameThatItLostDuringTheScan() {
         create("t", 1, Map.of());
-        Platform renaming = Platform.system(() -> {
+        Runnable renaming = () -> {
             catalog.send(Operation.RENAME_TABLE, "", """
                     {"source": {"namespace": ["db"], "name": "t"}, "destination": {"namespace": ["db"], "name": "secret"}}""");
             append("secret", 100);
-            return Duration.ZERO;
-        });
+        };
 
-        assertThat(new HealthScan(catalog.ledger, renaming).rankInBackground().tables())
+        assertThat(new HealthScan(catalog.ledger, Runnable::run, renaming)
+                        .rankInBackground()
+                        .tables())
                 .isEmpty();
     }
 

@@ -59,6 +59,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
@@ -146,7 +148,7 @@ public final class Node implements AutoCloseable {
                 limits.buffers(),
                 new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
-        health = new HealthScan(ledger, Platform.system(this::commitDelay));
+        health = new HealthScan(ledger, halfOfTheCores(), Platform.system(this::commitDelay)::giveWay);
         healthGauges = new HealthGauges(health);
         metrics.watch(healthGauges);
         audit = security.auditLog(seams.clock());
@@ -346,6 +348,11 @@ public final class Node implements AutoCloseable {
 
     private Set<String> memberIds() {
         return raft.status().roster().all().stream().map(Member::id).collect(toSet());
+    }
+
+    /** Its threads end when they are idle, so it needs no closing. */
+    private static Executor halfOfTheCores() {
+        return Executors.newWorkStealingPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
     }
 
     private static FileIO openMountedStorage(NodeConfig config) {

@@ -2,7 +2,6 @@ package io.waybill.catalog.health;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import io.waybill.catalog.Platform;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
@@ -15,8 +14,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.Namespace;
@@ -32,37 +34,47 @@ public final class HealthScan {
     /** A view of the ledger holds memory and delays an install, so none lasts for more than milliseconds. */
     private static final int TABLES_PER_VIEW = 500;
 
-    private static final int THREADS_PER_REQUEST = 4;
-
     private final Ledger ledger;
-    private final Platform platform;
+    private final Executor workers;
+    private final Runnable giveWay;
 
     /** Each table's counts as last read, which hold for as long as its version is the same. */
     private final Map<TableIdentifier, TableCounts> known = new ConcurrentHashMap<>();
 
     private record Listed(TableIdentifier name, long id, Map<String, String> inherited) {}
 
-    public HealthScan(Ledger ledger, Platform platform) {
+    /**
+     * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
+     * @param giveWay waits while commits wait for a core
+     */
+    public HealthScan(Ledger ledger, Executor workers, Runnable giveWay) {
         this.ledger = ledger;
-        this.platform = platform;
+        this.workers = workers;
+        this.giveWay = giveWay;
     }
 
     /** Ranks the wanted tables in a namespace and below it. The empty namespace stands for the catalog. */
     public Ranking rank(Namespace namespace, Predicate<TableIdentifier> wanted) {
-        return judge(list(namespace, wanted), THREADS_PER_REQUEST, () -> {});
+        var parts = Lists.partition(list(namespace, wanted), TABLES_PER_VIEW).stream()
+                .map(this::judge)
+                .toList();
+        return Ranking.of(parts.stream().flatMap(part -> Parallel.await(part).stream()));
     }
 
-    /** Ranks all tables on the calling thread, giving way to commits, and forgets those that have gone. */
+    /** Ranks all tables on one thread at a time, giving way to commits, and forgets those that have gone. */
     public Ranking rankInBackground() {
         List<Listed> tables = list(Namespace.empty(), _ -> true);
         known.keySet().retainAll(tables.stream().map(Listed::name).collect(Collectors.toSet()));
-        return judge(tables, 1, platform::giveWay);
+        return Ranking.of(Lists.partition(tables, TABLES_PER_VIEW).stream().flatMap(some -> {
+            giveWay.run();
+            return Parallel.await(judge(some)).stream();
+        }));
     }
 
     private List<Listed> list(Namespace top, Predicate<TableIdentifier> wanted) {
         Parallel.await(ledger.sync());
         List<Listed> tables = new ArrayList<>();
-        return ledger.read(rows -> {
+        return Parallel.await(read(rows -> {
             Consumer<Namespace> visitor = namespace -> {
                 Inherited above = Inherited.from(rows, namespace);
                 Map<String, String> inherited =
@@ -76,27 +88,18 @@ public final class HealthScan {
             visitor.accept(top);
             Namespaces.forEachBelow(rows, top, visitor);
             return tables;
-        });
+        }));
     }
 
-    private Ranking judge(List<Listed> tables, int threads, Runnable beforeView) {
-        List<List<Listed>> shares =
-                Lists.partition(tables, Math.max(TABLES_PER_VIEW, Math.ceilDiv(tables.size(), threads)));
-        List<List<TableHealth>> judged = new Parallel(platform).map(shares, share -> {
-            List<TableHealth> results = new ArrayList<>();
-            for (List<Listed> some : Lists.partition(share, TABLES_PER_VIEW)) {
-                beforeView.run();
-                results.addAll(ledger.read(rows -> some.stream()
-                        .map(table -> healthOf(table, rows))
-                        .filter(Objects::nonNull)
-                        .toList()));
-            }
-            return results;
-        });
-        return new Ranking(judged.stream()
-                .flatMap(List::stream)
-                .sorted(TableHealth.WORST_FIRST)
+    private CompletableFuture<List<TableHealth>> judge(List<Listed> tables) {
+        return read(rows -> tables.stream()
+                .map(table -> healthOf(table, rows))
+                .filter(Objects::nonNull)
                 .toList());
+    }
+
+    private <T> CompletableFuture<T> read(Function<Rows, T> reader) {
+        return CompletableFuture.supplyAsync(() -> ledger.read(reader), workers);
     }
 
     /** Null if the table has lost its name since it was listed. A grant goes with the name, and covers nothing later. */
