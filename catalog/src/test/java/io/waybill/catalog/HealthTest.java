@@ -132,6 +132,7 @@ class HealthTest {
 
     @Test
     void expiryAloneStrandsFilesOnceACommitHasRemovedSome() {
+        catalog.raiseFormat();
         Table table = create("t", 2, Map.of());
         catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"waybill.expire.enabled\": \"true\"}}");
         assertThat(findingsOf("t")).isEmpty();
@@ -151,7 +152,8 @@ class HealthTest {
     }
 
     @Test
-    void aLongHistoryIsFoundAndItsFileIsEstimatedFromASample() {
+    void aLongHistoryIsSizedFromASampleAndIsAFindingUntilAWindowHidesIt() {
+        catalog.raiseFormat();
         catalog.create("t", Map.of());
         for (int i = 0; i < 10_000; i++) {
             append("t", 0);
@@ -165,6 +167,14 @@ class HealthTest {
         assertThat(health.findings()).containsExactly(entry(HISTORY, 1.0));
         assertThat(health.counts().limitShare())
                 .isCloseTo(Math.max(actual / (double) (240 << 20), 10_000 / 2e6), withinPercentage(25));
+
+        String window = "{\"updates\": {\"waybill.history.window\": \"200\", \"waybill.history.window-ms\": \"%d\"}}";
+        catalog.send(Operation.UPDATE_NAMESPACE, "", window.formatted(86_400_000));
+        assertThat(findingsOf("t")).containsOnlyKeys(HISTORY);
+        catalog.send(Operation.UPDATE_NAMESPACE, "", window.formatted(100));
+        assertThat(findingsOf("t")).isEmpty();
+        assertThat(catalog.load("t").snapshots()).hasSizeLessThan(10_000);
+        assertThat(findingsOf("t")).isEmpty();
     }
 
     @Test

@@ -1,7 +1,7 @@
 package io.waybill.catalog.health;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
@@ -11,6 +11,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.TableCounts;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +42,7 @@ public final class HealthScan {
     /** Each table's counts as last read, which hold for as long as its version is the same. */
     private final Map<TableIdentifier, TableCounts> known = new ConcurrentHashMap<>();
 
-    private record Listed(TableIdentifier name, long id, Map<String, String> inherited) {}
+    private record Listed(TableIdentifier name, long id, Map<String, String> inherited, boolean isUpgraded) {}
 
     /**
      * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
@@ -75,13 +76,14 @@ public final class HealthScan {
         Parallel.await(ledger.sync());
         List<Listed> tables = new ArrayList<>();
         return Parallel.await(read(rows -> {
+            boolean isUpgraded = ClusterFormat.inForce(rows) >= 2;
             Consumer<Namespace> visitor = namespace -> {
                 Inherited above = Inherited.from(rows, namespace);
-                Map<String, String> inherited =
-                        Maps.toMap(TableHealth.INHERITED, name -> Objects.requireNonNullElse(above.get(name), ""));
+                Map<String, String> inherited = new HashMap<>();
+                TableHealth.INHERITED.forEach(name -> inherited.computeIfAbsent(name, above::get));
                 Names.forEachTable(rows, namespace, (name, id) -> {
                     if (wanted.test(name)) {
-                        tables.add(new Listed(name, id, inherited));
+                        tables.add(new Listed(name, id, inherited, isUpgraded));
                     }
                 });
             };
@@ -116,6 +118,6 @@ public final class HealthScan {
             counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES);
             known.put(table.name, counts);
         }
-        return TableHealth.of(table.name, counts, table.inherited);
+        return TableHealth.of(table.name, counts, table.inherited, table.isUpgraded);
     }
 }

@@ -9,16 +9,20 @@ import static java.util.Objects.requireNonNullElse;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES;
 import static org.apache.iceberg.TableProperties.WRITE_TARGET_FILE_SIZE_BYTES_DEFAULT;
 
+import io.waybill.catalog.names.Managed;
 import io.waybill.protocol.Finding;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.state.TableCounts;
+import io.waybill.tables.state.WindowRule;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The judgement of one table. It is healthy only if its counts show that, so a missing count is a finding too.
@@ -33,14 +37,13 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
             .thenComparingDouble(TableHealth::score)
             .reversed();
 
-    private static final String MANAGED = "waybill.managed";
-
     /** The properties that a judgement rests on, and that a table may take from its namespace. */
-    static final List<String> INHERITED = List.of(Retention.ENABLED, MANAGED);
+    static final List<String> INHERITED = List.of(Retention.ENABLED, Managed.PROPERTY, WindowRule.SIZE, WindowRule.AGE);
 
     /** All that a judgement rests on. */
-    static final List<String> PROPERTIES =
-            List.of(Retention.ENABLED, MANAGED, WRITE_TARGET_FILE_SIZE_BYTES, SMALL_FILES_LEFT, DELETE_FILES_LEFT);
+    static final List<String> PROPERTIES = Stream.concat(
+                    INHERITED.stream(), Stream.of(WRITE_TARGET_FILE_SIZE_BYTES, SMALL_FILES_LEFT, DELETE_FILES_LEFT))
+            .toList();
 
     /** Each load and commit of a stock client then carries about a megabyte. */
     private static final double SNAPSHOTS_THRESHOLD = 10_000;
@@ -48,13 +51,18 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
     /** A table that grows steadily then has three times as long left as it has taken. */
     private static final double LIMIT_THRESHOLD = 0.25;
 
-    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited) {
+    /** @param isUpgraded whether cluster format 2 is in force, before which no table is managed or has a window */
+    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited, boolean isUpgraded) {
+        Function<String, @Nullable String> properties =
+                it -> counts.properties().getOrDefault(it, inherited.get(it));
+        long shown = counts.shownUnder(isUpgraded ? WindowRule.of(properties) : null);
+        boolean isManaged = isUpgraded && Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
         Map<Finding, Double> scores = scoresOfFiles(counts);
-        scores.put(Finding.METADATA_LIMIT, counts.limitShare() / LIMIT_THRESHOLD);
-        scores.put(Finding.HISTORY, counts.snapshots() / SNAPSHOTS_THRESHOLD);
-        Predicate<String> isOn =
-                flag -> Boolean.parseBoolean(counts.properties().getOrDefault(flag, inherited.get(flag)));
-        if (!counts.onlyAppends() && isOn.test(Retention.ENABLED) && !isOn.test(MANAGED)) {
+        scores.put(
+                Finding.METADATA_LIMIT,
+                counts.limitShare() * shown / Math.max(1, counts.snapshots()) / LIMIT_THRESHOLD);
+        scores.put(Finding.HISTORY, shown / SNAPSHOTS_THRESHOLD);
+        if (!counts.onlyAppends() && Boolean.parseBoolean(properties.apply(Retention.ENABLED)) && !isManaged) {
             scores.put(Finding.STRANDED_FILES, 1.0);
         }
         scores.values().removeIf(score -> score < 1);
@@ -63,15 +71,16 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
 
     /** The facts behind one of its findings, in words. */
     public String describe(Finding finding) {
+        double score = findings.getOrDefault(finding, 0.0);
         return switch (finding) {
             case METADATA_LIMIT ->
                 "Its metadata file is at about %.0f%% of the limit, past which stock clients get a 413"
-                        .formatted(100 * counts.limitShare());
+                        .formatted(100 * score * LIMIT_THRESHOLD);
             case SMALL_FILES -> "%,d data files hold %,d bytes".formatted(counts.dataFiles(), counts.bytes());
             case DELETE_FILES ->
                 "%,d delete files lie over %,d data files".formatted(counts.deleteFiles(), counts.dataFiles());
             case MANIFESTS -> "A scan plans from %,d manifests".formatted(counts.manifests());
-            case HISTORY -> "A stock client loads %,d snapshots".formatted(counts.snapshots());
+            case HISTORY -> "A stock client loads about %,.0f snapshots".formatted(score * SNAPSHOTS_THRESHOLD);
             case STRANDED_FILES ->
                 "Expiry alone deletes no data file that a commit has removed. %,d snapshots have expired"
                         .formatted(counts.expiredSnapshots());

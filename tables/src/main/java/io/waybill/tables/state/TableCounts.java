@@ -26,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param properties the table's own values of those that were asked for
  * @param onlyAppends whether every snapshot that main has had, expired ones too, is known to be an append
- * @param limitShare roughly how much of the {@link FileLimit} its metadata file takes
+ * @param limitShare roughly how much of the {@link FileLimit} its whole history would take
+ * @param snapshotsPerMilli how fast they came, since the start of its last {@link Window} or else of its history. It is 0
+ *     for a short history
+ * @param heldBySinks how many snapshots that window had to show for its sinks
  */
 public record TableCounts(
         long tableId,
@@ -39,7 +42,9 @@ public record TableCounts(
         long snapshots,
         long expiredSnapshots,
         boolean onlyAppends,
-        double limitShare) {
+        double limitShare,
+        double snapshotsPerMilli,
+        long heldBySinks) {
 
     /** No number or flag is longer, and a node holds these for every table. */
     private static final int MAX_VALUE_LENGTH = 32;
@@ -62,6 +67,8 @@ public record TableCounts(
         long snapshots = head.sizes()[ListKind.SNAPSHOTS.ordinal()];
         boolean compressed =
                 !properties.path(TableProperties.METADATA_COMPRESSION).asText().equalsIgnoreCase("none");
+        double limitShare = FileLimit.estimatedShare(rows, tableId, head, compressed, snapshot.length);
+        long oldestHeld = head.window() == null ? 0 : head.window().sinks().serial();
         return new TableCounts(
                 tableId,
                 head.version(),
@@ -73,7 +80,37 @@ public record TableCounts(
                 snapshots,
                 head.snapshotsAdded() - snapshots,
                 main == null || main.lastNonAppend() == 0,
-                FileLimit.estimatedShare(rows, tableId, head, compressed, snapshot.length));
+                limitShare,
+                limitShare == 0 ? 0 : pace(rows, lineage, head),
+                oldestHeld == 0 ? 0 : Math.min(Sinks.MAX_STRETCH, head.snapshotsAdded() - oldestHeld + 1));
+    }
+
+    /**
+     * Roughly how many snapshots a stock client would be shown. The stored window cannot tell, since it moves only when a
+     * metadata file is written.
+     */
+    public long shownUnder(@Nullable WindowRule window) {
+        if (window == null) {
+            return snapshots;
+        }
+        long recent = Math.round(snapshotsPerMilli * window.ageMillis());
+        return Math.min(snapshots, Longs.max(window.size(), recent, heldBySinks));
+    }
+
+    private static double pace(Rows rows, Lineage table, Head head) {
+        long from = Math.max(
+                head.firstOrdinals()[ListKind.SNAPSHOTS.ordinal()],
+                head.window() == null ? 0 : head.window().first());
+        List<Entry> first = ListKind.SNAPSHOTS.page(rows, table.tableId(), from, Long.MAX_VALUE, 1);
+        if (first.isEmpty()) {
+            return 0;
+        }
+        long since = head.snapshotsAdded()
+                - requireNonNull(table.landed(first.getFirst().snapshotId())).serial();
+        return since
+                / Math.max(
+                        1000.0,
+                        (double) head.updatedAtMillis() - first.getFirst().number("timestamp-ms"));
     }
 
     private static byte[] snapshotAt(Rows rows, long tableId, long ordinal) {
