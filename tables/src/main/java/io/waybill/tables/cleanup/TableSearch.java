@@ -12,12 +12,14 @@ import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -89,22 +91,30 @@ public final class TableSearch {
                 search(batch);
                 cover.learn(batch);
             });
-            while (cover.hasMore()) {
-                lists.forEachBatch(cover.withManifestsOfTheirOwn(), batch -> {
-                    lookForManifests(batch.stream()
-                            .flatMap(it -> it.manifests().stream())
-                            .toList());
-                    blameLists(batch);
-                    cover.learn(batch);
-                });
-            }
-            if (listed.stream().anyMatch(this::isBroken)) {
+            if (listed.stream().anyMatch(this::isBroken) || lacksAManifest(cover)) {
                 lists.forEachBatch(listed.iterator(), this::search);
             }
             some.stream().filter(this::isBroken).forEach(snapshot -> broken.add(snapshot.id()));
             some.forEach(snapshot -> lacks.remove(snapshot.manifestList()));
         });
         return broken;
+    }
+
+    /** It gathers many names before it looks, since a listing goes only as far as the number sought makes worthwhile. */
+    private boolean lacksAManifest(ListCover cover) {
+        Set<String> sought = new HashSet<>();
+        AtomicBoolean lacksOne = new AtomicBoolean();
+        while (cover.hasMore() && !lacksOne.get()) {
+            lists.forEachBatch(cover.withManifestsOfTheirOwn(), batch -> {
+                cover.learn(batch);
+                batch.forEach(list -> list.manifests().forEach(manifest -> sought.add(manifest.path())));
+                if (sought.size() >= FILES_AT_ONCE) {
+                    lacksOne.set(lacksOne.get() || !lookFor(sought).isEmpty());
+                    sought.clear();
+                }
+            });
+        }
+        return lacksOne.get() || !lookFor(sought).isEmpty();
     }
 
     private boolean isBroken(SnapshotInfo snapshot) {
@@ -137,10 +147,6 @@ public final class TableSearch {
         }
         searchManifests(some);
         searched.addAll(fresh);
-        blameLists(batch);
-    }
-
-    private void blameLists(List<ManifestLists.Read> batch) {
         batch.forEach(list -> list.manifests().stream()
                 .map(manifest -> lacks.get(manifest.path()))
                 .filter(Objects::nonNull)
@@ -157,7 +163,7 @@ public final class TableSearch {
 
     private void searchManifests(List<Manifest> manifests) {
         if (!warehouse.checksDataFiles()) {
-            lookForManifests(manifests);
+            lookFor(Lists.transform(manifests, Manifest::path)).forEach(path -> lacks.put(path, path));
             return;
         }
         List<List<String>> files = warehouse.parallel().map(manifests, this::liveFilesOf);
@@ -173,10 +179,6 @@ public final class TableSearch {
         }
     }
 
-    private void lookForManifests(List<Manifest> manifests) {
-        lookFor(Lists.transform(manifests, Manifest::path)).forEach(path -> lacks.put(path, path));
-    }
-
     private List<String> liveFilesOf(Manifest manifest) {
         List<String> files = new ArrayList<>();
         read(
@@ -190,7 +192,7 @@ public final class TableSearch {
         return files;
     }
 
-    private Set<String> lookFor(List<String> files) {
+    private Set<String> lookFor(Collection<String> files) {
         return missingFiles.among(files, this::isPassedOver);
     }
 
