@@ -41,15 +41,92 @@ about 150 s with the replay. Rows, notes and listing a day's 430,000 segments co
 - The profiled run, at 0.4 of the peak on 12 cores, was overloaded, and 76 operations gave up. It has no twin without the archive.
 - Two of the three runs with the archive were slower than their twins, by far more than the profile explains. The machine was short of CPU in one. It needs a quiet machine.
 
+## An archive that has lost its end
+
+[An outside check](outside-check-of-keys-and-archive.md) deleted the last segment. The restore went through, and undid a confirmed drop. Nothing inside an
+archive can show that, since whatever comes last can be lost with the rest.
+
+| Evidence | Outcome |
+| --- | --- |
+| The voters' marks | They count ticks, which are shipped once in 14 minutes. So they are past the end of every idle cluster's whole archive |
+| The time of the last command, added to the marks | It cannot tell a deleted segment from the last 200 ms, which every disaster loses |
+| A receipt, written in the background | A drop could be confirmed before its receipt, and then vanish unnoticed |
+| A receipt in the warehouse, before any node hears that the piece is stored | Chosen. It costs five PUTs a second, and one more wait for storage in the reply to a drop or an expiry |
+
+Receipts overlap and the next segment does not wait for one, so a slow warehouse does not add to what a disaster loses.
+
+## A restored cluster ships from its start
+
+It used to wait for its takeover, because nothing else told it from a drill. A row that marks a drill would travel on in that drill's backups. So a drill has a
+negative cluster id, which reaches every node and no backup. A backup's restore has no `--drill`, so such a drill must turn its archive off. One that forgets
+makes a later restore ask which cluster is meant, and loses nothing.
+
+The first checkpoint is still whole. It now goes up while the other nodes copy the store, during which nothing can commit anyway. Two ways to do without it were not built.
+
+| Option | Why not |
+| --- | --- |
+| A link that says "the old cluster at this entry" | The first start expires early keys outside the log. A replay would see a later list of them, and could give other verdicts |
+| A manifest that names the old cluster's files | Any cluster prunes a replaced one's folder, even one that began empty by accident. It would have to learn what all others need |
+
+## A history that forks
+
+The first test of all disks going back failed. A node that was alone for 3 s stood in as the shipper, and took the archive's end for entries that it had yet to
+apply. It then reported their indexes as covered. New commands got those indexes, were confirmed as archived, and were not in the restore, which brought back the 50 forgotten
+ones. A shipper that is ahead of its log now reports only what it has applied, and checks its place again at every step.
+
+Names cannot tell two histories apart within one term. That needs every disk to go back past an election that no mark shows. It is neither tested nor guarded.
+
+## Listing
+
+A restore listed the whole log twice. By arithmetic a day's 430,000 segments are 860 pages in a row, or 86 s at an assumed 100 ms each. It now lists from the
+last checkpoint but one, 32 folders at a time, until a whole batch past the receipt is empty.
+
+## What a day costs
+
+`CheckpointCostBenchmark` applied 31 million appends to 30,000 tables that keep 100 snapshots, and took a checkpoint for each ten minutes of the peak. It was stopped after 13 of them, for lack of disk.
+
+| Checkpoint | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Uploaded, GB | 1.1 | 1.8 | 2.0 | 2.0 | 2.0 | 2.1 | 2.1 | 2.2 | 2.4 | 2.3 | 1.9 | 2.1 | 2.3 |
+| The store, GB | 1.1 | 1.9 | 2.2 | 2.3 | 2.5 | 2.8 | 2.9 | 3.2 | 3.4 | 3.7 | 3.8 | 4.0 | 4.4 |
+
+An upload stays at about the size of the rows while the keys grow, which fits compaction rewriting all rows between two checkpoints. So longer histories will cost more.
+A day has 144 checkpoints, or about 310 GB, beside 150 GB of log. Keeping one an hour would save about half of that, and make a restore to an earlier time replay for
+up to 200 s. That was not worth a second rule in the pruner.
+
+## Why no older mechanism has gone
+
+The archive makes each of these needless for a restore to its end, or nearly so. None can go, since backups, restores to a time, salvage and clusters without an archive remain.
+
+| Mechanism | Who else needs it | At the archive's end |
+| --- | --- | --- |
+| The search for missing files | Undrops and registers | Still needed. A client can learn of an expiry from a load or a key's lookup before it is archived, and engines delete old metadata files after ordinary commits. Holding those back would put the archive into every commit's latency |
+| `Revocations` | A node that is cut off reads the notices too. A restore to a time would give access back | Needless |
+| `EarlyKeys` | A restore to a time drops keys that are dated after the restore | Needless |
+| `Departures` | A restore to a time brings back a table that another catalog has | Needless for a confirmed unregister |
+| `BackupHolds` | Backups before an upgrade. Its horizon is also how the archive's retention holds deletions | In use |
+| The takeover | It lets the operator bring files back before deletions begin, and outlasts the old cluster's reads | The restore has already fenced commits |
+
+Skipping one for a restore to the end would add a branch, and remove no code.
+
+## Why there is no standby in another region
+
+A restore copes with a replica of the archive: it refuses a gap or a lost end, and its advice leads to the last whole point. `ArchiveTest` tries each subset of three missing segments.
+The warehouse's replica is the obstacle.
+
+- **Manifests name files with their bucket, and the catalog cannot map it for engines.** Iceberg's `S3FileIO` can, by `s3.access-points.BUCKET`. Requests for the same were open in
+  [Trino](https://github.com/trinodb/trino/issues/28273) and closed as stale in [PyIceberg](https://github.com/apache/iceberg-python/issues/2991). Such engines would go on using the old bucket, and the
+  policies of vended keys would name it. Rewriting every manifest is no takeover of five minutes.
+- **Nothing fences the old cluster.** It reads `replaced/` in its own bucket. If the regions are only cut off from each other, both clusters confirm commits to one table.
+  That needs a witness in a third place, on which every commit would then depend.
+- **Receipts, revocations and early keys arrive as late as the archive does.** So the standby could not say what it lacks, and could undo a confirmed revocation.
+- **Serving each table at its last whole version breaks transactions,** since one table's files may have arrived and another's not. The safe cut is one position of the log at which all tables are whole.
+  Deletions replicate too, so there may be none.
+
+The first can be avoided by a store that has one bucket name in both regions. If it also shows each write at once in both, the ordinary restore is the standby. That was not tried.
+
 ## What is left
 
-- **Every restore still searches for missing files.** A client can learn of an expiry from a load or a key's lookup before it is archived, and engines delete
-  old metadata files after ordinary commits. Both need a rule before the search can go.
-- **No older mechanism is removed.** Backups, restores to an earlier time and clusters without an archive still need `Revocations`, `EarlyKeys` and `Departures`.
 - **A new leader's first checkpoint is whole,** since each node's files differ. One that stays with a node would save 21 GB at each such change.
-- **Every checkpoint within the retention is kept.** What compaction makes that cost in a day at the peak is unmeasured.
 - **The list of tables is a guess** for commits that were never archived. Listing each table's metadata directory for newer files would make it nearly exact.
-- **A restored cluster is unprotected until its takeover ends,** which takes 30 s or more.
-- **The standby in another region** is not begun. `Chain` already finds what can be restored from names alone. A standby must stop at a gap instead of refusing,
-  map the bucket's name, and serve each table at its newest version whose files have all arrived.
-- **Untested:** a history that forks after all disks go back, and revocations and the catalog's deletions during `faults disaster`.
+- **Commits during a cluster's first upload are unprotected,** if that outlasts the other nodes' copying.

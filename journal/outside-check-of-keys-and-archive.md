@@ -12,7 +12,7 @@ and each case once. Keys that a principal got were used to get, put and list in 
 | An admin puts a table inside another, and later changes its location to part them. The outer table gets keys again, which read and write what the inner one left there | Open, in `TableDirectoriesTest`. Counting a neighbour's former directories would leave the outer table without keys for good, and also any table whose files another has imported |
 | A location or `write.metadata.path` with `//` gets 503 on MinIO, where a lasting refusal would suit | Open, with no test. The cause was not looked for |
 
-Three results follow from the design, and may still surprise an operator.
+Three results followed from the design. The first two have since been [put right](archive.md#an-archive-that-has-lost-its-end).
 
 - With its last segment deleted, the archive restored without complaint, and a confirmed drop was undone. The reported stretch of time did cover that drop.
 - A second disaster before the takeover lost a confirmed create and a confirmed drop. Again only the stretch of time showed it.

@@ -25,7 +25,7 @@ A load or commit of an unchecked table starts the search and waits up to 8 s for
 | Does a register wait? | Up to 5 s, so a small broken table still gets its 400 | Always landing unchecked, which turns a clear refusal into a table that must be dropped |
 | A broken tag or side branch? | The whole table is refused, until it is whole or accepted | Refusing by ref needs a state for each ref, and was the source of the guesses |
 | What goes with a broken snapshot? | What refs reach only through it | Nothing, which [left a gap](bugs/D7-mended-history-has-a-gap.md). All its ancestors: a broken snapshot that was rolled back would take main's whole history along |
-| Which lists are read? | Those without a child, those from which a child may have removed a file, and the oldest until one is whole | All: an hour of a hot table is 216,000 lists, or two minutes at 64 at a time, by arithmetic |
+| Which lists are read? | Those without a child, those from which a child may have removed a file, and [enough others to meet every manifest](#a-manifest-between-two-whole-snapshots) | All: an hour of a hot table is 216,000 lists, or two minutes at 64 at a time, by arithmetic |
 | How are files found? | By listings, and by name if none shows them | Trusting a listing's silence: FileIOs disagree on whether a prefix is text or a directory |
 
 Wanted names are sorted and split at their first differing character until a group has at most 1,000, and each group's
@@ -67,6 +67,20 @@ Not measured: a million files, real S3, whose pages of a listing are slower than
 - A load before the takeover expires what is broken then, so files must be brought back before engines are let in.
 - A search that storage fails starts again from the beginning, and one that a register began is not continued.
 - Nodes of 6335daf do not know the row's negative value. Until all are upgraded, one of them may serve a table that a newer one undropped, or registered unchecked.
+
+## A manifest between two whole snapshots
+
+The first search read only the ends of a chain of appends, since an append keeps its parent's data files. It does not keep its manifests: it may merge them. One seed of the
+simulation had a load name a missing manifest after a restore. That seed is lost, but 11 of the 33 cases of `LostManifestsTest`, written for this guess, failed on that search.
+
+| Option | Outcome |
+| --- | --- |
+| Read every list | Two minutes for each hour of a hot table, as above |
+| Trust `manifests-replaced` in the summary | Not every writer gives it |
+| Follow the merges | Chosen. A manifest with existing entries names the snapshot that wrote it, so that one's parent is read. So are all but appends, whose manifests of deleted entries are dropped without a trace |
+
+Each merge hides the one before, so the walk also starts at every 256th snapshot. Of 1,001 appends, fewer than 50 lists are read. Their manifests are only looked for, by listings.
+Once anything is missing, all lists of those 10,000 snapshots are read, which replaced the rule for the oldest. The time for a long history on slow storage was not measured.
 
 ## The row that 6335daf wrote
 
