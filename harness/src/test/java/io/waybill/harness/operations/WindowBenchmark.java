@@ -2,6 +2,7 @@ package io.waybill.harness.operations;
 
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.ImmutableMap;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
@@ -72,6 +73,9 @@ class WindowBenchmark {
             if (!isFilled) {
                 fill(ours);
             }
+            ours.setProperties(
+                    scout.namespace(),
+                    ImmutableMap.of("waybill.history.window", "" + WINDOW, "waybill.managed", "true"));
             try (RESTCatalog stock = stockClient()) {
                 Map<String, Consumer<TableIdentifier>> commits = new LinkedHashMap<>();
                 commits.put("stock load and append", name -> append(stock, name));
@@ -93,7 +97,6 @@ class WindowBenchmark {
         pair.forEach(name -> ours.createTable(name, SCHEMA));
         LongHistories.restoreWith(
                 cluster, SnapshotInfo.of(model.currentSnapshot()), Map.of(pair.get(0), SNAPSHOTS, pair.get(1), WINDOW));
-        ours.setProperties(scout.namespace(), Map.of("waybill.history.window", "" + WINDOW, "waybill.managed", "true"));
     }
 
     /** The first rounds only warm the JVMs up. */

@@ -1,0 +1,193 @@
+package io.waybill.engines;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.waybill.engines.Site.Backend;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a window and expiry do to each engine, as the table in docs/history.md tells it. */
+@Execution(ExecutionMode.CONCURRENT)
+class WindowTest {
+    private static final String ROWS = "SELECT id FROM waybill.window.t";
+
+    @Test
+    void readersAndCleanUps(@TempDir Path dir) throws Exception {
+        Site site = Site.shared(Backend.BLOB_SERVICE);
+        try (Engine stock = Engine.spark(site, Client.STOCK);
+                Engine ours = Engine.spark(site, Client.WAYBILL);
+                Engine trino = Engine.trino(site);
+                Engine python = Engine.python(site, Client.STOCK)) {
+            stock.run("CREATE NAMESPACE window WITH PROPERTIES ('waybill.history.window' = '3')");
+            List.of("t", "behind", "fresh", "all")
+                    .forEach(table -> stock.run("CREATE TABLE window.%s (id BIGINT)".formatted(table)));
+            stock.run("INSERT INTO window.t VALUES (0)");
+            String first = stock.value("SELECT snapshot_id FROM window.t.snapshots");
+            String resume = "STREAM window.t window.behind " + dir.resolve("behind");
+            stock.run(resume);
+            stock.run("DRAIN");
+            IntStream.range(1, 6).forEach(id -> stock.run("INSERT INTO window.t VALUES (%d)".formatted(id)));
+            awaitSnapshots(trino, "waybill.window.\"t$snapshots\"", 3);
+            stock.run("REFRESH TABLE window.t");
+            String[] head = {"0", "1", "2", "3", "4", "5"};
+            SoftAssertions then = new SoftAssertions();
+
+            then.assertThatThrownBy(() -> stock.run(ROWS + " VERSION AS OF " + first))
+                    .hasMessageContaining("Cannot find snapshot");
+            then.assertThatThrownBy(() -> trino.run(ROWS + " FOR VERSION AS OF " + first))
+                    .hasMessageContaining("does not exist");
+            then.assertThat(ours.run(ROWS + " VERSION AS OF " + first)).containsExactly("0");
+            then.assertThat(ours.run("SELECT snapshot_id FROM window.t.history"))
+                    .hasSize(6);
+
+            then.assertThatThrownBy(() -> drain(stock, resume)).hasMessageContaining("expired or removed");
+            drain(ours, resume);
+            then.assertThat(ours.run("SELECT id FROM window.behind")).containsExactlyInAnyOrder(head);
+            drain(stock, "STREAM window.t window.fresh " + dir.resolve("fresh"));
+            then.assertThat(ours.run("SELECT id FROM window.fresh")).containsExactlyInAnyOrder("3", "4", "5");
+            drain(ours, "STREAM window.t window.all " + dir.resolve("all"));
+            then.assertThat(ours.run("SELECT id FROM window.all")).containsExactlyInAnyOrder(head);
+
+            String everything = "(table => 'window.t', older_than => TIMESTAMP '2100-01-01 00:00:00')";
+            for (String cleanUp : List.of(
+                    "CALL system.expire_snapshots" + everything,
+                    "CALL system.remove_orphan_files" + everything,
+                    "DROP TABLE window.t PURGE")) {
+                then.assertThatThrownBy(() -> stock.run(cleanUp)).hasMessageContaining("GC is disabled");
+            }
+            String byTrino = "ALTER TABLE waybill.window.t EXECUTE %s(retention_threshold => '0s')";
+            then.assertThatThrownBy(() -> trino.run(byTrino.formatted("expire_snapshots")))
+                    .hasMessageContaining("GC is disabled");
+            ours.run("CALL system.remove_orphan_files" + everything.replace(")", ", prefix_listing => true)"));
+            then.assertThat(ours.run(ROWS + " VERSION AS OF " + first)).containsExactly("0");
+            stock.run("CALL system.rewrite_data_files(table => 'window.t')");
+            then.assertThat(stock.run(ROWS)).containsExactlyInAnyOrder(head);
+
+            trino.run(byTrino.formatted("remove_orphan_files"));
+            then.assertThatThrownBy(() -> ours.run("ALTER TABLE window.t CREATE TAG old AS OF VERSION " + first))
+                    .hasMessageContaining("cannot be brought back");
+            python.run("""
+                    import datetime
+                    t = catalog.load_table("window.t")
+                    t.maintenance.expire_snapshots().older_than(datetime.datetime(2100, 1, 1)).commit()""");
+            ours.run("REFRESH TABLE window.t");
+            then.assertThat(ours.run("SELECT snapshot_id FROM window.t.snapshots"))
+                    .contains(first)
+                    .hasSizeLessThan(7);
+
+            ours.run("REFRESH TABLE window.all");
+            String oldest = ours.run("SELECT snapshot_id FROM window.all.snapshots ORDER BY committed_at")
+                    .getFirst();
+            ours.run("CALL system.expire_snapshots" + everything.replace("window.t", "window.all"));
+            then.assertThat(ours.run("SELECT snapshot_id FROM window.all.snapshots"))
+                    .hasSize(1);
+            then.assertThatThrownBy(() -> ours.run("SELECT id FROM window.all VERSION AS OF " + oldest))
+                    .hasMessageContaining("Cannot find snapshot");
+            then.assertThat(trino.run("SELECT id FROM waybill.window.\"all\"")).containsExactlyInAnyOrder(head);
+
+            for (Engine engine : List.of(stock, ours, trino)) {
+                then.assertThat(engine.run(ROWS)).containsExactlyInAnyOrder(head);
+            }
+            then.assertThat(python.value("print(len(catalog.load_table('window.t').scan().to_arrow()))"))
+                    .isEqualTo("6");
+            then.assertAll();
+        }
+    }
+
+    /** A window stretches back to the sink's last commit. An engine's expiry does not spare it. */
+    @ParameterizedTest(name = "last commit expired: {0}")
+    @CsvSource({"false", "true"})
+    void aSinkRestoresAfterOthersHaveCommitted(boolean expired, @TempDir Path checkpoints) throws Exception {
+        Site site = Site.shared(Backend.BLOB_SERVICE);
+        String namespace = "waybill.sink_" + expired;
+        String table = namespace + ".t";
+        FlinkJob job = new FlinkJob(table, 600, 100, checkpoints);
+        String count = "SELECT count(*), count(DISTINCT id) FROM %s WHERE engine = 'flink'".formatted(table);
+        try (Engine spark = Engine.spark(site, Client.WAYBILL);
+                Engine trino = Engine.trino(site)) {
+            spark.run("CREATE NAMESPACE %s WITH PROPERTIES ('waybill.history.window' = '1')".formatted(namespace));
+            spark.run("CREATE TABLE %s (engine STRING, id BIGINT)".formatted(table));
+            try (Engine flink = Engine.flink(site, Client.STOCK)) {
+                CompletableFuture<?> running = job.start(flink);
+                while (Integer.parseInt(trino.value("SELECT count(*) FROM " + table)) < 50 && !running.isDone()) {
+                    Thread.sleep(100);
+                }
+            }
+            spark.run("REFRESH TABLE " + table);
+            IntStream.range(0, 3).forEach(id -> spark.run("INSERT INTO %s VALUES ('spark', %d)".formatted(table, id)));
+            if (expired) {
+                spark.run("CALL system.expire_snapshots('%s', TIMESTAMP '2100-01-01 00:00:00')".formatted(table));
+            }
+            awaitSnapshots(trino, namespace + ".\"t$snapshots\"", expired ? 1 : 4);
+
+            try (Engine flink = Engine.flink(site, Client.STOCK)) {
+                Throwable failure =
+                        job.start(flink).handle((_, thrown) -> thrown).join();
+                String[] rows = trino.value(count).split("\\|", -1);
+                assertThat(rows[0]).isEqualTo(rows[1]);
+                if (expired && failure != null) {
+                    // It looks for the files of a checkpoint that it has committed, and so has deleted.
+                    assertThat(flink.log()).containsAnyOf("NotFoundException", "NoSuchKeyException");
+                } else {
+                    assertThat(failure).isNull();
+                    assertThat(rows[0]).isEqualTo("600");
+                }
+            }
+        }
+    }
+
+    /** Iceberg validates each of its commits against all of history, and fails if the first snapshot is gone. */
+    @ParameterizedTest
+    @EnumSource
+    void aFormat3UpsertOutlastsItsWindowOnlyWithWaybillsClient(Client client) throws Exception {
+        String table = "waybill.upsert_%s.t".formatted(client);
+        try (Engine flink = Engine.flink(Site.shared(Backend.BLOB_SERVICE), client)) {
+            flink.run("CREATE DATABASE waybill.upsert_" + client);
+            flink.run("""
+                    CREATE TABLE %s (k BIGINT PRIMARY KEY NOT ENFORCED, id BIGINT) WITH ('format-version' = '3',
+                      'write.upsert.enabled' = 'true', 'waybill.history.window' = '1')""".formatted(table));
+            flink.run("SET 'execution.checkpointing.interval' = '300 ms'");
+            flink.run("""
+                    CREATE TEMPORARY TABLE ticks (id BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '100',
+                      'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '2499')""");
+
+            Throwable failure =
+                    catchThrowable(() -> flink.run("INSERT INTO %s SELECT id %% 4, id FROM ticks".formatted(table)));
+
+            assertThat(flink.value("SELECT count(*), count(DISTINCT k) FROM " + table))
+                    .isEqualTo("4|4");
+            if (client == Client.STOCK) {
+                assertThat(failure).isNotNull();
+                assertThat(flink.log()).contains("Cannot determine history");
+            } else {
+                assertThat(failure).isNull();
+            }
+        }
+    }
+
+    private static void drain(Engine spark, String stream) {
+        spark.run(stream);
+        spark.run("DRAIN");
+    }
+
+    /** A window holds the last ten seconds too. */
+    private static void awaitSnapshots(Engine trino, String snapshots, int count) throws InterruptedException {
+        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
+        while (trino.run("SELECT snapshot_id FROM " + snapshots).size() > count && System.nanoTime() < deadline) {
+            Thread.sleep(500);
+        }
+        assertThat(trino.run("SELECT snapshot_id FROM " + snapshots)).hasSize(count);
+    }
+}
