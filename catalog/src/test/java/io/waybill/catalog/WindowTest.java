@@ -9,12 +9,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.MetadataUpdate;
@@ -68,6 +74,105 @@ class WindowTest extends OnOneTable {
         later();
 
         assertThat(shown()).hasSize(11).startsWith(last);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void flinksUpsertsHoldAllOfHistoryOnlyOnFormatThree(int format) {
+        recreate(format);
+        set(Map.of(WINDOW, "2", WINDOW + "-ms", "0"));
+        append(5);
+        table.refresh();
+        DeleteFile deletes = FileMetadata.deleteFileBuilder(table.spec())
+                .ofEqualityDeletes(1)
+                .withPath(catalog.touch())
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+
+        table.newRowDelta()
+                .addDeletes(deletes)
+                .validateFromSnapshot(table.currentSnapshot().snapshotId())
+                .set("flink.job-id", "job")
+                .commit();
+
+        assertThat(shown()).hasSize(format == 3 ? 6 : 2);
+    }
+
+    @Test
+    void aSinkStretchesTheWindowToTwentyThousandSnapshotsAndNoFurther() {
+        set(Map.of(WINDOW, "2", WINDOW + "-ms", "0"));
+        checkpoint("job", 1);
+        ObjectNode empty = TestCatalog.appendOf();
+        LongStream.range(1, 20_000).forEach(_ -> append(empty));
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(20_000);
+
+        append(empty);
+
+        assertThat(shown()).hasSize(2);
+    }
+
+    @Test
+    void theLogEndsWithMainsHeadThoughABranchHasFilledTheWindow() {
+        set(Map.of(WINDOW, "2", WINDOW + "-ms", "0"));
+        long head = append(3).getLast();
+
+        for (int n = 0; n < 4; n++) {
+            append(appendOf(Lake.file(table)).put("branch", "side"));
+            assertThat(load().snapshotLog()).last().returns(head, HistoryEntry::snapshotId);
+        }
+    }
+
+    @Test
+    void theCollectorSparesAFileThatOnlyHiddenSnapshotsHave() {
+        set(Map.of(WINDOW, "2", "waybill.managed", "true"));
+        DataFile erased = Lake.file(table);
+        long first = append(appendOf(erased));
+        append(1);
+        table.refresh();
+        String firstList = table.snapshot(first).manifestListLocation();
+        table.newDelete().deleteFile(erased).commit();
+        append(4);
+        later();
+        assertThat(shown()).hasSize(2);
+
+        TestCatalog.metadata(expire(List.of(first), Map.of()));
+        sweepForThirtyHours();
+
+        assertThat(catalog.files).doesNotContain(firstList).contains(erased.location());
+    }
+
+    @Test
+    void aFileThatAHiddenSnapshotAddedIsNotAddedAgainOnceItsNoteHasLapsed() {
+        set(Map.of(WINDOW, "2"));
+        DataFile file = Lake.file(table);
+        append(appendOf(file));
+        append(4);
+        catalog.advance(Duration.ofDays(3));
+        assertThat(shown()).hasSize(2);
+
+        assertThat(call(Operation.APPEND, appendOf(file)).status()).isEqualTo(422);
+    }
+
+    @Test
+    void historyIsWholeAfterTheOwnerHasShedItBesideQueuedCommits() {
+        set(Map.of(WINDOW, "5", WINDOW + "-ms", "0"));
+        List<CompletableFuture<List<Long>>> writers = LongStream.range(0, 8)
+                .mapToObj(_ -> CompletableFuture.supplyAsync(
+                        () -> LongStream.range(0, 1100)
+                                .mapToObj(_ -> append(TestCatalog.appendOf()))
+                                .toList(),
+                        Thread::startVirtualThread))
+                .toList();
+        List<Long> landed = writers.stream().flatMap(it -> it.join().stream()).toList();
+
+        List<Long> all = pages(Map.of("forward", "true", "limit", "5000"));
+        assertThat(new HashSet<>(all)).isEqualTo(new HashSet<>(landed));
+        assertThat(shown()).isEqualTo(all.subList(8795, 8800));
+        assertThat(ids(TableMetadataParser.fromJson(
+                        TestCatalog.json(get(Operation.LOAD_CHANGES, Map.of())).get("metadata"))))
+                .isEqualTo(all);
     }
 
     @Test
@@ -164,10 +269,7 @@ class WindowTest extends OnOneTable {
         assertThat(send(Operation.DROP_TABLE, "copy", Map.of("purgeRequested", "true"), "")
                         .status())
                 .isEqualTo(204);
-        for (int hours = 0; hours < 30; hours++) {
-            catalog.advance(Duration.ofHours(1));
-            catalog.owner.sweep(_ -> true);
-        }
+        sweepForThirtyHours();
 
         assertThat(catalog.files).containsAll(files);
     }
@@ -201,7 +303,23 @@ class WindowTest extends OnOneTable {
         assertThat(shown()).containsExactly(all.getLast());
     }
 
-    /** The owner leaves the whole lists to the rows again whenever they have grown by some thousands. */
+    @Test
+    void statisticsForANewSnapshotNeedNoSearchOfAllTheOthers() {
+        set(Map.of(WINDOW, "5", WINDOW + "-ms", "0"));
+        LongConsumer describe = id -> TestCatalog.metadata(update(MetadataUpdateParser.toJson(
+                new MetadataUpdate.SetStatistics(new GenericStatisticsFile(id, catalog.touch(), 1, 1, List.of())))));
+        LongStream.range(0, 400).map(_ -> append(1).getFirst()).forEach(describe);
+        long newest = append(1).getFirst();
+        LongStream.of(newest, newest).forEach(describe);
+
+        assertThat(load().statisticsFiles()).hasSize(5);
+        long next = append(1).getFirst();
+        WatchedNode cold = new WatchedNode(catalog);
+        catalog.owner = cold.node;
+        describe.accept(next);
+        assertThat(cold.rowsScanned).hasValueLessThan(200);
+    }
+
     @Test
     void noRequestToANewOwnerReadsALongHistory() {
         set(Map.of(WINDOW, "20", WINDOW + "-ms", "0"));
@@ -451,6 +569,13 @@ class WindowTest extends OnOneTable {
         assertThat(page(Map.of("time-ms", "5")).get("entries")).isEmpty();
         for (Map<String, String> bad : List.of(Map.of("limit", "0"), Map.of("list", "x"), Map.of("cursor", "x"))) {
             assertThat(get(Operation.LOAD_HISTORY, bad).status()).isEqualTo(400);
+        }
+    }
+
+    private void sweepForThirtyHours() {
+        for (int hours = 0; hours < 30; hours++) {
+            catalog.advance(Duration.ofHours(1));
+            catalog.owner.sweep(_ -> true);
         }
     }
 

@@ -75,10 +75,14 @@ record Operations(
 
     /** Every snapshot in it names the commit's writer, whoever built that snapshot. */
     static Call transaction(ResourcePaths paths, Commit commit, List<UpdateTableRequest> changes) {
+        return transaction(paths.commitTransaction(), commit, changes);
+    }
+
+    private static Call transaction(String path, Commit commit, List<UpdateTableRequest> changes) {
         List<UpdateTableRequest> named =
                 changes.stream().map(change -> WriterRun.named(change, commit)).toList();
         return Call.post(
-                paths.commitTransaction(),
+                path,
                 CommitTransactionRequestParser.toJson(new CommitTransactionRequest(named)),
                 changes.size() > 1 ? Ownership.TRANSACTIONS : changes.get(0).identifier());
     }
@@ -153,7 +157,7 @@ record Operations(
                         table.paths.table(table.name) + queryFor(change, base),
                         UpdateTableRequestParser.toJson(change),
                         table.name)
-                : transaction(table.paths, commit, List.of(change));
+                : transaction(table.paths.commitTransaction() + queryFor(change, base), commit, List.of(change));
         boolean answered =
                 commit.send(table.sender, terms.addTo(call, base), answer -> Outcome.ofHeaders(answer, added));
         table.changed();

@@ -56,9 +56,8 @@ final class ReplyChecker {
                 .toList();
         FRESH_READS.check(
                 states.stream()
-                        .anyMatch(state -> state.all()
-                                .anyMatch(table -> named.contains(table.id())
-                                        && table.json().equals(shown.json()))),
+                        .anyMatch(state ->
+                                state.all().anyMatch(table -> named.contains(table.id()) && table.isShownAs(shown))),
                 "%s was at no time since %s: %s",
                 name,
                 sentAt,
@@ -174,7 +173,7 @@ final class ReplyChecker {
             boolean keptName =
                     !lapsed && truth.keptName(attempt.writes().getFirst().base(), attempt.madeAt);
             FRESH_READS.check(wasCurrent(shown, keptName ? attempt.madeAt : 0), "%s got a stale table", attempt);
-        } else if (!landing.version().json().equals(shown.json())) {
+        } else if (!landing.version().isShownAs(shown)) {
             world.coverage.add("replay of a later version");
             SAME_OUTCOME.check(lostAFile(landing.version()), "%s got another version", attempt);
             FRESH_READS.check(
@@ -215,8 +214,7 @@ final class ReplyChecker {
     }
 
     private boolean wasCurrent(Version shown, int since) {
-        return truth.since(since).stream()
-                .anyMatch(state -> state.all().anyMatch(table -> table.json().equals(shown.json())));
+        return truth.since(since).stream().anyMatch(state -> state.all().anyMatch(table -> table.isShownAs(shown)));
     }
 
     private void checkMetadataFile(JsonNode body) {

@@ -20,8 +20,15 @@ final class Requests {
         return new Caller("", client, null, new UUID(0, 0), null);
     }
 
+    /** Its sender claims to see past any window, so that expiries land there too, and leave gaps in what is shown. */
     static Request of(Operation operation, String name, String body, Caller caller) {
-        return new Request(operation, Namespace.of(World.NAMESPACE), name, Map.of(), body.getBytes(UTF_8), caller);
+        return new Request(
+                operation,
+                Namespace.of(World.NAMESPACE),
+                name,
+                Map.of("sees-all-history", "true"),
+                body.getBytes(UTF_8),
+                caller);
     }
 
     static Request purging(Request drop) {

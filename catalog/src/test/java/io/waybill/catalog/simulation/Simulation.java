@@ -62,6 +62,10 @@ final class Simulation {
         return new Simulation(new World(seed, focus), UnaryOperator.identity()).run();
     }
 
+    static Result runWithWindows(long seed) {
+        return new Simulation(new World(seed, Set.of()).withWindows(), UnaryOperator.identity()).run();
+    }
+
     /** One client follows a script, with no faults, under the same checks. */
     static void direct(UnaryOperator<Ledger> decorator, Consumer<Script> script) {
         Simulation simulation = new Simulation(new World(1, Set.of()), decorator);
@@ -127,7 +131,7 @@ final class Simulation {
     }
 
     private void setUp(Client client) {
-        if (hasManagedTables()) {
+        if (hasManagedTables() || world.hasWindows) {
             operator.raiseFormat().join();
         }
         String body = "{\"namespace\":[\"" + World.NAMESPACE + "\"]}";

@@ -3,6 +3,8 @@ package io.waybill.catalog.simulation;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
@@ -13,6 +15,7 @@ import com.google.common.collect.TreeMultiset;
 import io.waybill.catalog.simulation.World.Theme;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** See docs/simulation.md for running more seeds, and for replaying one. */
@@ -62,6 +65,14 @@ class SimulationTest {
                     .contains("dry run exact", "file collected under faults", "collected to the last file")
                     .contains("snapshots expired", "catalog's file deleted", "retry within a day", "retry after a day");
         }
+    }
+
+    @Test
+    void everyPromiseHoldsOnTablesWithWindows() {
+        assertAll(LongStream.range(FIRST_SEED, FIRST_SEED + Math.ceilDiv(SEEDS, 5))
+                .mapToObj(seed -> () -> assertThatCode(() -> Simulation.runWithWindows(seed))
+                        .as("seed " + seed)
+                        .doesNotThrowAnyException()));
     }
 
     @Test

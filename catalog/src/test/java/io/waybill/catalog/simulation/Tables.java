@@ -7,6 +7,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.names.Managed;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +40,10 @@ final class Tables {
         properties.put(TableProperties.METADATA_PREVIOUS_VERSIONS_MAX, scheduler.pick(List.of("2", "100")));
         if (world.weight(World.Theme.MANAGED) > 0 && scheduler.chance(0.7)) {
             properties.put(Managed.PROPERTY, "true");
+        }
+        if (world.hasWindows) {
+            properties.put(WindowRule.SIZE, scheduler.pick(List.of("1", "3")));
+            properties.put(WindowRule.AGE, scheduler.pick(List.of("0", "200")));
         }
         ObjectNode body = Commits.create(name, properties);
         if (scheduler.chance(0.2)) {

@@ -1,6 +1,10 @@
 package io.waybill.catalog.simulation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.tables.state.WindowProperties;
+import io.waybill.tables.state.WindowRule;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.Snapshot;
@@ -15,6 +19,8 @@ import org.apache.iceberg.exceptions.ValidationException;
  * @param id tells copies of a table apart, or is 0 in a reply
  */
 record Version(String name, long id, JsonNode json, TableMetadata metadata) {
+    private static final String ID = "snapshot-id";
+
     /** The part of a table that only a client's request may change. */
     record Essence(String uuid, int schemaId, Map<String, SnapshotRef> refs) {
         /** A null ref is removed. */
@@ -59,6 +65,39 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
     /** What a write to a branch builds on. One that is staged, with a null branch, or that starts a branch builds on main. */
     Snapshot head(String branch) {
         return headId(branch) == null ? metadata.currentSnapshot() : metadata.snapshot(headId(branch));
+    }
+
+    /** Whether a reply shows this version: whole, or as its window allows. */
+    boolean isShownAs(Version shown) {
+        if (!WindowProperties.areIn(shown.json)) {
+            return json.equals(shown.json);
+        }
+        ObjectNode rest = shown.json.deepCopy();
+        rest.withObjectProperty("properties").remove(List.of("waybill.history.partial", "gc.enabled"));
+        rest.set("snapshots", json.get("snapshots"));
+        rest.set("snapshot-log", json.get("snapshot-log"));
+        List<JsonNode> all = list("snapshots");
+        List<JsonNode> some = shown.list("snapshots");
+        List<JsonNode> newest =
+                all.reversed().stream().takeWhile(some::contains).toList();
+        List<JsonNode> expected = all.stream()
+                .filter(it ->
+                        newest.contains(it) || json.get("refs").findValues(ID).contains(it.get(ID)))
+                .toList();
+        List<JsonNode> wholeLog = list("snapshot-log");
+        List<JsonNode> log = shown.list("snapshot-log");
+        return json.equals(rest)
+                && some.equals(expected)
+                && newest.size() >= Math.min(all.size(), metadata.propertyAsInt(WindowRule.SIZE, Integer.MAX_VALUE))
+                && !shown.metadata.propertyAsBoolean("gc.enabled", true)
+                && (!log.isEmpty() || wholeLog.isEmpty() || headId("main") == null)
+                && log.equals(wholeLog.subList(Math.max(0, wholeLog.size() - log.size()), wholeLog.size()))
+                && log.stream()
+                        .allMatch(entry -> shown.metadata.snapshot(entry.get(ID).asLong()) != null);
+    }
+
+    private List<JsonNode> list(String name) {
+        return json.get(name).valueStream().toList();
     }
 
     Essence essence() {

@@ -55,6 +55,8 @@ final class World {
     /** Mostly low or none, since a node stops overlapping its file checks once one has failed. */
     private final double lostUploads;
 
+    boolean hasWindows;
+
     private final Map<Theme, Integer> weights = new EnumMap<>(Theme.class);
 
     /** @param focus the only themes, or none to draw them */
@@ -71,6 +73,13 @@ final class World {
         }
         log = new SimulatedLog(scheduler);
         outside = scheduler.new Machine();
+    }
+
+    /** Gives every table a window. A window's file is not all of its table, so such a run registers none by choice. */
+    World withWindows() {
+        hasWindows = true;
+        weights.put(Theme.REGISTERS, 0);
+        return this;
     }
 
     int weight(Theme theme) {

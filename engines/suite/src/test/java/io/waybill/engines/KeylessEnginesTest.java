@@ -72,6 +72,7 @@ class KeylessEnginesTest {
             assertThat(trino.value("SELECT id FROM waybill.trino.staged")).isEqualTo("7");
             assertThatThrownBy(() -> trino.run("INSERT INTO waybill.shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
+            WindowedTablesTest.assertThatHistorySurvivesOrphanFileRemoval(trino, site.admin(), "trino");
             assertOnlyAppends(trino, "trino", "waybill.trino.t");
         }
     }

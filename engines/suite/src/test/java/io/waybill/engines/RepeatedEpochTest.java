@@ -52,7 +52,7 @@ class RepeatedEpochTest {
         }
     }
 
-    private static Path forgetLastEpoch(Path checkpoint) throws IOException {
+    static Path forgetLastEpoch(Path checkpoint) throws IOException {
         try (Stream<Path> notes = Files.list(checkpoint.resolve("commits"))) {
             Path last = notes.max(Comparator.naturalOrder()).orElseThrow();
             Files.delete(last);

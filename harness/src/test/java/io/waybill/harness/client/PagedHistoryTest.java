@@ -188,11 +188,27 @@ class PagedHistoryTest extends OnACluster {
     }
 
     @Test
-    void aTableThatIsCreatedWithAWindowShowsItsOwnProperties() {
+    void aTableThatIsCreatedWithAWindowShowsItsOwnPropertiesAndMayExpireInATransaction() {
         Table created = catalog.createTable(
-                TableIdentifier.of(name.namespace(), "new"), Lake.SCHEMA, null, Map.of("waybill.history.window", "5"));
+                TableIdentifier.of(name.namespace(), "new"),
+                Lake.SCHEMA,
+                null,
+                Map.of("waybill.history.window", "1", "waybill.history.window-ms", "0"));
 
         assertThat(created.properties()).doesNotContainKey("gc.enabled");
+        created.newAppend().commit();
+        created.newAppend().commit();
+        created.newAppend().commit();
+        long shown = created.currentSnapshot().snapshotId();
+        assertThat(stock.loadTable(TableIdentifier.of(name.namespace(), "new")).snapshots())
+                .hasSize(1);
+
+        Transaction transaction = created.newTransaction();
+        transaction.newAppend().commit();
+        transaction.expireSnapshots().expireSnapshotId(shown).commit();
+        transaction.commitTransaction();
+
+        assertThat(created.snapshots()).hasSize(3).noneMatch(it -> it.snapshotId() == shown);
     }
 
     @Test

@@ -28,21 +28,19 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 
-/** Gives empty tables the rows that many appends would have left, far faster than a cluster could. All share one manifest list. */
+/** Gives tables of one snapshot the rows that many appends would have left, far faster than a cluster could. All share its manifest list. */
 final class LongHistories {
     private static final int APPENDS_PER_COMMAND = 1000;
 
     private final Store store;
     private final Ledger reads;
-    private final SnapshotInfo model;
     private final SplittableRandom random = new SplittableRandom(1);
     private final Uploads none = new Uploads(
             new Warehouse(new InMemoryFileIO(), List.of(), false, new Parallel(Runnable::run), () -> false));
 
     @SuppressWarnings("unchecked")
-    private LongHistories(Store store, SnapshotInfo model) {
+    private LongHistories(Store store) {
         this.store = store;
-        this.model = model;
         this.reads = Reflection.newProxy(Ledger.class, (_, method, arguments) -> switch (method.getName()) {
             case "rows" -> store.rows();
             case "read" -> store.read((Function<Rows, Object>) arguments[0]);
@@ -51,8 +49,7 @@ final class LongHistories {
     }
 
     /** Restarts a cluster from a backup of itself, in which these tables have so many snapshots. */
-    static void restoreWith(LocalCluster cluster, SnapshotInfo model, Map<TableIdentifier, Integer> lengths)
-            throws Exception {
+    static void restoreWith(LocalCluster cluster, Map<TableIdentifier, Integer> lengths) throws Exception {
         Operator operator = new Operator(cluster.uris().getFirst());
         Path empty = Path.of(
                 operator.json("backup", "save", "empty").path("directory").asText());
@@ -61,7 +58,7 @@ final class LongHistories {
         cluster.nodes().forEach(LocalService::wipe);
         Backups.restore(empty, work);
         try (Store store = Store.open(work)) {
-            lengths.forEach(new LongHistories(store, model)::fill);
+            lengths.forEach(new LongHistories(store)::fill);
             Backups.save(store, full);
         }
         Operator.waybill("backup", "restore", full, "--config", cluster.dir().resolve("n1.properties"))
@@ -74,13 +71,14 @@ final class LongHistories {
     /** The snapshots are 16 ms apart, and the last is a minute old. */
     private void fill(TableIdentifier name, int snapshots) {
         long id = Names.tableId(store.rows().get(Names.key(name)));
+        SnapshotInfo model = TableState.read(reads, id, null).heads().getFirst();
         long start = store.timeMillis() - 60_000 - 16L * snapshots;
         for (int done = 0; done < snapshots; done += APPENDS_PER_COMMAND) {
             TableState table = TableState.read(reads, id, null);
             Overlay rows = new Overlay(store.rows(), List.of());
             for (int n = done; n < Math.min(snapshots, done + APPENDS_PER_COMMAND); n++) {
                 Draft draft = new Draft(id, table, rows, random.nextLong(1L << 49), start + 16L * n);
-                append(draft);
+                append(draft, model);
                 table = draft.finish(false, none);
             }
             byte[] command = Commands.encode(
@@ -90,7 +88,7 @@ final class LongHistories {
         }
     }
 
-    private void append(Draft draft) {
+    private void append(Draft draft, SnapshotInfo model) {
         long snapshotId = random.nextLong(1, Long.MAX_VALUE);
         SnapshotInfo snapshot = new SnapshotInfo(
                 snapshotId,

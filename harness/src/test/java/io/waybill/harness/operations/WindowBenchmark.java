@@ -8,7 +8,6 @@ import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.protocol.Ownership;
-import io.waybill.tables.state.SnapshotInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,6 +76,8 @@ class WindowBenchmark {
                     scout.namespace(),
                     ImmutableMap.of("waybill.history.window", "" + WINDOW, "waybill.managed", "true"));
             try (RESTCatalog stock = stockClient()) {
+                // The window waits until the cluster has agreed on its format.
+                awaitLoad(stock, pair.getFirst());
                 Map<String, Consumer<TableIdentifier>> commits = new LinkedHashMap<>();
                 commits.put("stock load and append", name -> append(stock, name));
                 commits.put("our load and append", name -> append(ours, name));
@@ -92,11 +93,10 @@ class WindowBenchmark {
 
     private void fill(WaybillCatalog ours) throws Exception {
         ours.createNamespace(scout.namespace());
-        Table model = ours.createTable(scout, SCHEMA);
-        model.newAppend().appendFile(file(model)).commit();
+        ours.createTable(scout, SCHEMA);
         pair.forEach(name -> ours.createTable(name, SCHEMA));
-        LongHistories.restoreWith(
-                cluster, SnapshotInfo.of(model.currentSnapshot()), Map.of(pair.get(0), SNAPSHOTS, pair.get(1), WINDOW));
+        pair.forEach(name -> append(ours, name));
+        LongHistories.restoreWith(cluster, Map.of(pair.get(0), SNAPSHOTS, pair.get(1), WINDOW));
     }
 
     /** The first rounds only warm the JVMs up. */
@@ -118,9 +118,13 @@ class WindowBenchmark {
     }
 
     private void firstCommits(String what, RESTCatalog stock, int death) {
-        await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() -> stock.loadTable(scout));
+        awaitLoad(stock, scout);
         IntStream.range(0, 200).forEach(_ -> append(stock, scout));
         IntStream.range(0, 2).forEach(turn -> time(what, (death + turn) & 1, 1, name -> append(stock, name)));
+    }
+
+    private static void awaitLoad(RESTCatalog stock, TableIdentifier name) {
+        await().atMost(Duration.ofMinutes(2)).ignoreExceptions().untilAsserted(() -> stock.loadTable(name));
     }
 
     private void time(String what, int table, int times, Consumer<TableIdentifier> commit) {

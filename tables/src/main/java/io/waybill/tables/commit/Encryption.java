@@ -97,7 +97,7 @@ public final class Encryption {
                 throw inUse(key.encryptedById(), "key " + key.keyId());
             }
         }
-        draft.list(ListKind.SNAPSHOTS).stream().forEach(snapshot -> {
+        draft.list(ListKind.SNAPSHOTS).streamFrom(0).forEach(snapshot -> {
             String keyId = JsonUtil.parse(
                     new String(snapshot.json(), UTF_8),
                     json -> json.path("key-id").textValue());

@@ -274,6 +274,8 @@ public final class Draft {
         WindowRule rule = window.rule();
         if (rule == null) {
             table.readHistory();
+        } else if (base.file() != null && rule.equals(base.windowRule())) {
+            var _ = table.shown();
         } else {
             table.excerpt().set(window.choose(rule, base.version(), base.gappedAt()));
         }
@@ -396,7 +398,7 @@ public final class Draft {
         lists.remove(
                 ListKind.SNAPSHOTS, landed.stream().map(Lineage.Landed::ordinal).toList());
         for (ListKind kind : List.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {
-            removeStatistics(kind, gone);
+            removeStatistics(kind, gone, 0);
         }
         trimSnapshotLog(gone, landed.getLast().receipt().version());
     }
@@ -421,14 +423,18 @@ public final class Draft {
 
     /** Replaces a snapshot's statistics of one kind, or removes them. */
     public void setStatistics(ListKind kind, long snapshotId, @Nullable String json) {
-        removeStatistics(kind, Set.of(snapshotId));
+        Lineage.Landed landed = lineage.landed(snapshotId);
+        long start = landed == null || json == null
+                ? 0
+                : Entry.firstOrdinalOf(landed.receipt().version());
+        removeStatistics(kind, Set.of(snapshotId), start);
         if (json != null) {
             lists.add(kind, snapshotId, json.getBytes(UTF_8));
         }
     }
 
-    private void removeStatistics(ListKind kind, Set<Long> snapshotIds) {
-        List<Entry> removed = lists.removeAbout(kind, snapshotIds);
+    private void removeStatistics(ListKind kind, Set<Long> snapshotIds, long start) {
+        List<Entry> removed = lists.removeAbout(kind, snapshotIds, start);
         if (!removed.isEmpty() && isCollected()) {
             removed.forEach(entry -> Uncollected.addStatistics(this, entry));
         }

@@ -24,6 +24,8 @@ final class DraftLists {
     /** For a list that has been searched, the ordinals of its entries by their snapshots. */
     private final Map<ListKind, ListMultimap<Long, Long>> indexes = new EnumMap<>(ListKind.class);
 
+    private final Map<ListKind, Long> indexedFrom = new EnumMap<>(ListKind.class);
+
     private long nextOrdinal;
     private boolean gapped;
 
@@ -60,11 +62,19 @@ final class DraftLists {
         return list;
     }
 
-    /** Takes out the entries about some snapshots. A commit may do so thousands of times, so the list is searched once. */
-    List<Entry> removeAbout(ListKind kind, Set<Long> snapshotIds) {
+    /**
+     * Takes out the entries about some snapshots. A commit may do so thousands of times, so the list is searched twice at most.
+     *
+     * @param start an ordinal before which there are none, which spares a long list when the snapshots are new
+     */
+    List<Entry> removeAbout(ListKind kind, Set<Long> snapshotIds, long start) {
+        if (start < indexedFrom.computeIfAbsent(kind, _ -> start)) {
+            indexes.remove(kind);
+            indexedFrom.put(kind, 0L);
+        }
         ListMultimap<Long, Long> index = indexes.computeIfAbsent(kind, _ -> {
             List<Long> ids = new ArrayList<>();
-            List<Long> ordinals = get(kind).find(Long.MAX_VALUE, ids::add);
+            List<Long> ordinals = get(kind).find(indexedFrom.getOrDefault(kind, 0L), Long.MAX_VALUE, ids::add);
             ListMultimap<Long, Long> all = ArrayListMultimap.create();
             Streams.forEachPair(ids.stream(), ordinals.stream(), all::put);
             return all;

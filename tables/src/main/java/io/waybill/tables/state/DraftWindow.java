@@ -51,7 +51,12 @@ final class DraftWindow {
         if (last == null) {
             return new Window(rule, draft.isNew() ? 0 : draft.nowMillis(), 0, 0, Sinks.Hold.UNKNOWN);
         }
-        Sinks.Hold sinks = branchMovedBack ? Sinks.Hold.UNKNOWN : last.sinks();
+        // On format 3, a sink's first upsert needs history that the window may have passed.
+        boolean mayReachBack = branchMovedBack
+                || (draft.definition().formatVersion() >= 3
+                        && draft.lastSerial() <= Sinks.MAX_STRETCH
+                        && Sinks.commitIn(draft));
+        Sinks.Hold sinks = mayReachBack ? Sinks.Hold.UNKNOWN : last.sinks();
         if (sinks.serial() != 0
                 && (sinks.serial() <= draft.lastSerial() - Sinks.MAX_STRETCH
                         || draft.nowMillis() / SINK_CHECK_MILLIS != draft.base().filedAtMillis() / SINK_CHECK_MILLIS

@@ -169,15 +169,22 @@ public final class HistoryList {
 
     /** The ordinals before {@code end} of the entries that are about some snapshots, in order. */
     List<Long> find(long end, LongPredicate snapshotIds) {
+        return find(0, end, snapshotIds);
+    }
+
+    /** The same, but it may pass over those before {@code start}. */
+    List<Long> find(long start, long end, LongPredicate snapshotIds) {
         List<Long> found = new ArrayList<>();
-        Stream.of(unread == null ? Stream.<Chunk>empty() : unread.pages(0), chunks.stream())
-                .forEach(some -> some.takeWhile(chunk -> chunk.first() < end).forEach(chunk -> {
-                    for (int i = 0; i < chunk.size() && chunk.ordinals()[i] < end; i++) {
-                        if (snapshotIds.test(chunk.snapshotIds()[i])) {
-                            found.add(chunk.ordinals()[i]);
-                        }
-                    }
-                }));
+        Stream.of(unread == null ? Stream.<Chunk>empty() : unread.pages(start), chunks.stream())
+                .forEach(some -> some.dropWhile(chunk -> chunk.last() < start)
+                        .takeWhile(chunk -> chunk.first() < end)
+                        .forEach(chunk -> {
+                            for (int i = 0; i < chunk.size() && chunk.ordinals()[i] < end; i++) {
+                                if (snapshotIds.test(chunk.snapshotIds()[i])) {
+                                    found.add(chunk.ordinals()[i]);
+                                }
+                            }
+                        }));
         tail.stream()
                 .filter(entry -> entry.ordinal() < end && snapshotIds.test(entry.snapshotId()))
                 .forEach(entry -> found.add(entry.ordinal()));

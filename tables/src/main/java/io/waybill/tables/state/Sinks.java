@@ -46,6 +46,9 @@ public final class Sinks {
                     || checkpoint.isFinal()
                     || checkpoint.serial() < newest.getOrDefault(checkpoint.role(), 0L);
             if (!retires || checkpoint.atMillis() > draft.nowMillis() - RETIREMENT.toMillis()) {
+                if (after < 1 && needsAllHistory(checkpoint, draft)) {
+                    return new Hold(draft.list(ListKind.SNAPSHOTS).firstOrdinalOr(0), 1);
+                }
                 for (Lineage.Landed sought : SinkCheckpoints.soughtBy(checkpoint, table, Long.MIN_VALUE)) {
                     if (sought.serial() > after && sought.ordinal() < hold.from && isOnABranch(sought, draft)) {
                         hold = new Hold(sought.ordinal(), sought.serial());
@@ -62,6 +65,13 @@ public final class Sinks {
         return draft.lineage().rows().edits().all().stream()
                 .anyMatch(
                         edit -> edit instanceof Edit.Put put && Arrays.mismatch(put.key(), streams) == streams.length);
+    }
+
+    /** On format 3, Iceberg validates each of Flink's upserts back to the table's first snapshot. After an expiry nothing helps. */
+    private static boolean needsAllHistory(SinkCheckpoint sink, Draft draft) {
+        return sink.hasUpserted()
+                && draft.definition().formatVersion() >= 3
+                && draft.list(ListKind.SNAPSHOTS).size() == draft.lastSerial();
     }
 
     private static boolean isOnABranch(Lineage.Landed snapshot, Draft draft) {

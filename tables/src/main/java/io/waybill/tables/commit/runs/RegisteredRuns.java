@@ -164,10 +164,11 @@ public final class RegisteredRuns {
     }
 
     private static List<SnapshotInfo> oldest(Draft draft) {
-        Entry first = draft.list(ListKind.SNAPSHOTS).stream().findFirst().orElse(null);
+        Entry first = draft.list(ListKind.SNAPSHOTS).streamFrom(0).findFirst().orElse(null);
         return first == null
                 ? List.of()
-                : draft.list(ListKind.SNAPSHOTS).stream()
+                : draft.list(ListKind.SNAPSHOTS)
+                        .streamFrom(0)
                         .takeWhile(first::isOfSameVersion)
                         .map(SnapshotInfo::of)
                         .toList();

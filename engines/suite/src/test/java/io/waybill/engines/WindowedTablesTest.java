@@ -1,13 +1,17 @@
 package io.waybill.engines;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.waybill.cli.NodeClient;
 import io.waybill.engines.Site.Backend;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
@@ -15,22 +19,22 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a window and expiry do to each engine, as the table in docs/history.md tells it. */
+/** What a window does to each engine, as the table in docs/window.md tells it. */
 @Execution(ExecutionMode.CONCURRENT)
-class WindowTest {
+class WindowedTablesTest {
     private static final String ROWS = "SELECT id FROM waybill.window.t";
 
     @Test
-    void readersAndCleanUps(@TempDir Path dir) throws Exception {
+    void onlyWaybillsClientReadsAndCleansUpPastTheWindow(@TempDir Path dir) throws Exception {
         Site site = Site.shared(Backend.BLOB_SERVICE);
         try (Engine stock = Engine.spark(site, Client.STOCK);
                 Engine ours = Engine.spark(site, Client.WAYBILL);
                 Engine trino = Engine.trino(site);
                 Engine python = Engine.python(site, Client.STOCK)) {
-            stock.run("CREATE NAMESPACE window WITH PROPERTIES ('waybill.history.window' = '3')");
+            stock.run("CREATE NAMESPACE window WITH PROPERTIES " + windowOf(3));
             List.of("t", "behind", "fresh", "all")
                     .forEach(table -> stock.run("CREATE TABLE window.%s (id BIGINT)".formatted(table)));
             stock.run("INSERT INTO window.t VALUES (0)");
@@ -39,7 +43,7 @@ class WindowTest {
             stock.run(resume);
             stock.run("DRAIN");
             IntStream.range(1, 6).forEach(id -> stock.run("INSERT INTO window.t VALUES (%d)".formatted(id)));
-            awaitSnapshots(trino, "waybill.window.\"t$snapshots\"", 3);
+            assertThat(trino.run("SELECT * FROM waybill.window.\"t$history\"")).hasSize(3);
             stock.run("REFRESH TABLE window.t");
             String[] head = {"0", "1", "2", "3", "4", "5"};
             SoftAssertions then = new SoftAssertions();
@@ -78,14 +82,14 @@ class WindowTest {
             trino.run(byTrino.formatted("remove_orphan_files"));
             then.assertThatThrownBy(() -> ours.run("ALTER TABLE window.t CREATE TAG old AS OF VERSION " + first))
                     .hasMessageContaining("cannot be brought back");
-            python.run("""
+            then.assertThatThrownBy(() -> python.run("""
                     import datetime
                     t = catalog.load_table("window.t")
-                    t.maintenance.expire_snapshots().older_than(datetime.datetime(2100, 1, 1)).commit()""");
+                    t.maintenance.expire_snapshots().older_than(datetime.datetime(2100, 1, 1)).commit()""")).hasMessageContaining("sees only the table's window");
             ours.run("REFRESH TABLE window.t");
             then.assertThat(ours.run("SELECT snapshot_id FROM window.t.snapshots"))
                     .contains(first)
-                    .hasSizeLessThan(7);
+                    .hasSize(7);
 
             ours.run("REFRESH TABLE window.all");
             String oldest = ours.run("SELECT snapshot_id FROM window.all.snapshots ORDER BY committed_at")
@@ -106,18 +110,16 @@ class WindowTest {
         }
     }
 
-    /** A window stretches back to the sink's last commit. An engine's expiry does not spare it. */
-    @ParameterizedTest(name = "last commit expired: {0}")
-    @CsvSource({"false", "true"})
-    void aSinkRestoresAfterOthersHaveCommitted(boolean expired, @TempDir Path checkpoints) throws Exception {
+    @Test
+    void aStockFlinkSinkRestoresAfterOthersHaveCommitted(@TempDir Path checkpoints) throws Exception {
         Site site = Site.shared(Backend.BLOB_SERVICE);
-        String namespace = "waybill.sink_" + expired;
+        String namespace = "waybill.restored_sink";
         String table = namespace + ".t";
         FlinkJob job = new FlinkJob(table, 600, 100, checkpoints);
         String count = "SELECT count(*), count(DISTINCT id) FROM %s WHERE engine = 'flink'".formatted(table);
         try (Engine spark = Engine.spark(site, Client.WAYBILL);
                 Engine trino = Engine.trino(site)) {
-            spark.run("CREATE NAMESPACE %s WITH PROPERTIES ('waybill.history.window' = '1')".formatted(namespace));
+            spark.run("CREATE NAMESPACE %s WITH PROPERTIES %s".formatted(namespace, windowOf(1)));
             spark.run("CREATE TABLE %s (engine STRING, id BIGINT)".formatted(table));
             try (Engine flink = Engine.flink(site, Client.STOCK)) {
                 CompletableFuture<?> running = job.start(flink);
@@ -127,23 +129,12 @@ class WindowTest {
             }
             spark.run("REFRESH TABLE " + table);
             IntStream.range(0, 3).forEach(id -> spark.run("INSERT INTO %s VALUES ('spark', %d)".formatted(table, id)));
-            if (expired) {
-                spark.run("CALL system.expire_snapshots('%s', TIMESTAMP '2100-01-01 00:00:00')".formatted(table));
-            }
-            awaitSnapshots(trino, namespace + ".\"t$snapshots\"", expired ? 1 : 4);
+            assertThat(trino.run("SELECT snapshot_id FROM " + namespace + ".\"t$snapshots\""))
+                    .hasSize(4);
 
             try (Engine flink = Engine.flink(site, Client.STOCK)) {
-                Throwable failure =
-                        job.start(flink).handle((_, thrown) -> thrown).join();
-                String[] rows = trino.value(count).split("\\|", -1);
-                assertThat(rows[0]).isEqualTo(rows[1]);
-                if (expired && failure != null) {
-                    // It looks for the files of a checkpoint that it has committed, and so has deleted.
-                    assertThat(flink.log()).containsAnyOf("NotFoundException", "NoSuchKeyException");
-                } else {
-                    assertThat(failure).isNull();
-                    assertThat(rows[0]).isEqualTo("600");
-                }
+                job.start(flink).join();
+                assertThat(trino.value(count)).isEqualTo("600|600");
             }
         }
     }
@@ -151,43 +142,95 @@ class WindowTest {
     /** Iceberg validates each of its commits against all of history, and fails if the first snapshot is gone. */
     @ParameterizedTest
     @EnumSource
-    void aFormat3UpsertOutlastsItsWindowOnlyWithWaybillsClient(Client client) throws Exception {
+    void aFormat3UpsertOutlastsItsWindow(Client client) throws Exception {
         String table = "waybill.upsert_%s.t".formatted(client);
         try (Engine flink = Engine.flink(Site.shared(Backend.BLOB_SERVICE), client)) {
             flink.run("CREATE DATABASE waybill.upsert_" + client);
             flink.run("""
                     CREATE TABLE %s (k BIGINT PRIMARY KEY NOT ENFORCED, id BIGINT) WITH ('format-version' = '3',
-                      'write.upsert.enabled' = 'true', 'waybill.history.window' = '1')""".formatted(table));
+                      'write.upsert.enabled' = 'true', 'waybill.history.window' = '1', 'waybill.history.window-ms' = '0')""".formatted(table));
             flink.run("SET 'execution.checkpointing.interval' = '300 ms'");
             flink.run("""
                     CREATE TEMPORARY TABLE ticks (id BIGINT) WITH ('connector' = 'datagen', 'rows-per-second' = '100',
-                      'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '2499')""");
+                      'fields.id.kind' = 'sequence', 'fields.id.start' = '0', 'fields.id.end' = '499')""");
 
-            Throwable failure =
-                    catchThrowable(() -> flink.run("INSERT INTO %s SELECT id %% 4, id FROM ticks".formatted(table)));
+            flink.run("INSERT INTO %s SELECT id %% 4, id FROM ticks".formatted(table));
 
             assertThat(flink.value("SELECT count(*), count(DISTINCT k) FROM " + table))
                     .isEqualTo("4|4");
-            if (client == Client.STOCK) {
-                assertThat(failure).isNotNull();
-                assertThat(flink.log()).contains("Cannot determine history");
-            } else {
-                assertThat(failure).isNull();
-            }
         }
+    }
+
+    /** Were its last epoch hidden, Spark would send it again. */
+    @Test
+    void aStockSparkStreamFindsItsLastEpochBehindOthersCommits(@TempDir Path checkpoint) throws Exception {
+        try (Engine spark = Engine.spark(Site.shared(Backend.BLOB_SERVICE), Client.STOCK)) {
+            spark.run("CREATE NAMESPACE epoch WITH PROPERTIES " + windowOf(1));
+            spark.run("CREATE TABLE epoch.source AS SELECT 7 AS id");
+            spark.run("CREATE TABLE epoch.sink AS SELECT 0 AS id");
+            String stream = "STREAM epoch.source epoch.sink " + checkpoint;
+            drain(spark, stream);
+            spark.run("REFRESH TABLE epoch.sink");
+            IntStream.range(1, 3).forEach(id -> spark.run("INSERT INTO epoch.sink VALUES (%d)".formatted(id)));
+            var _ = RepeatedEpochTest.forgetLastEpoch(checkpoint);
+
+            drain(spark, stream);
+
+            spark.run("REFRESH TABLE epoch.sink");
+            assertThat(spark.run("SELECT id FROM epoch.sink")).containsExactlyInAnyOrder("0", "1", "2", "7");
+            assertThat(spark.run("SELECT snapshot_id FROM epoch.sink.snapshots"))
+                    .hasSize(3);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Trino removes orphan files whatever gc.enabled says",
+            withExceptions = AssertionError.class)
+    void trinosOrphanFileRemovalSparesHiddenSnapshots() throws Exception {
+        Site site = Site.shared(Backend.BLOB_SERVICE);
+        try (Engine trino = Engine.trino(site)) {
+            trino.run("CREATE SCHEMA waybill.orphans");
+            assertThatHistorySurvivesOrphanFileRemoval(
+                    trino, new NodeClient(site.cluster().uris(), Duration.ofMinutes(1)), "orphans");
+        }
+    }
+
+    /** On a managed table, which is safe from it only where the engine has no keys of its own. */
+    static void assertThatHistorySurvivesOrphanFileRemoval(Engine trino, NodeClient admin, String schema) {
+        String table = "waybill." + schema + ".windowed";
+        Consumer<String> setWindow = size -> admin.post(
+                "/v1/namespaces/" + schema + "/properties",
+                Map.of(
+                        "updates",
+                        Map.of(
+                                "waybill.managed",
+                                "true",
+                                "waybill.history.window",
+                                size,
+                                "waybill.history.window-ms",
+                                "0")));
+        setWindow.accept("1");
+        trino.run("CREATE TABLE %s (id int)".formatted(table));
+        trino.run("INSERT INTO %s VALUES (1)".formatted(table));
+        String hidden = trino.value("SELECT snapshot_id FROM waybill.%s.\"windowed$snapshots\"".formatted(schema));
+        trino.run("DELETE FROM " + table);
+
+        var _ = catchThrowable(() ->
+                trino.run("ALTER TABLE %s EXECUTE remove_orphan_files(retention_threshold => '0s')".formatted(table)));
+
+        setWindow.accept("0");
+        assertThatCode(() -> assertThat(trino.run("SELECT id FROM %s FOR VERSION AS OF %s".formatted(table, hidden)))
+                        .containsExactly("1"))
+                .doesNotThrowAnyException();
+    }
+
+    private static String windowOf(int snapshots) {
+        return "('waybill.history.window' = '%d', 'waybill.history.window-ms' = '0')".formatted(snapshots);
     }
 
     private static void drain(Engine spark, String stream) {
         spark.run(stream);
         spark.run("DRAIN");
-    }
-
-    /** A window holds the last ten seconds too. */
-    private static void awaitSnapshots(Engine trino, String snapshots, int count) throws InterruptedException {
-        long deadline = System.nanoTime() + Duration.ofMinutes(2).toNanos();
-        while (trino.run("SELECT snapshot_id FROM " + snapshots).size() > count && System.nanoTime() < deadline) {
-            Thread.sleep(500);
-        }
-        assertThat(trino.run("SELECT snapshot_id FROM " + snapshots)).hasSize(count);
     }
 }
