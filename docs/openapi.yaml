@@ -145,6 +145,10 @@ paths:
           in: query
           description: Start with the snapshot that main was at then. The page is empty if there is none.
           schema: { type: integer, format: int64 }
+        - name: principals
+          in: query
+          description: Add `principals`, which says by snapshot id who committed each.
+          schema: { type: boolean, default: false }
         - name: until
           in: query
           description: A `token` from `changes`. Later entries are left out. It is a 404 if the name is now another table's.
@@ -160,6 +164,7 @@ paths:
                 properties:
                   entries: { type: array, description: As in Iceberg's TableMetadata., items: { type: object } }
                   next: { type: string, description: Opaque. Absent on the last page. }
+                  principals: { type: object, additionalProperties: { type: string } }
                   expired:
                     type: integer
                     description: How many snapshots the table has ever lost. While it stays the same, pages have no gap.

@@ -128,7 +128,7 @@ class WaybillTable(Table):
     # These reach past a window, which is all that `metadata` holds.
 
     def kept_snapshots(self, start: int | None = None, forward: bool = False) -> Iterator[Snapshot]:
-        """The catalog's snapshots from `start` on, newest first unless `forward`. Pages are fetched as they are read."""
+        """The catalog's snapshots from `start` on, newest first unless `forward`. Pages come as they are read."""
         query = {} if start is None else {"snapshot": str(start)}
         return map(Snapshot.model_validate, self._entries(query, forward=str(forward).lower(), limit="1000"))
 

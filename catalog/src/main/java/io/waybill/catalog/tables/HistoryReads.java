@@ -13,6 +13,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.HistoryRange;
@@ -67,6 +68,10 @@ public final class HistoryReads {
         Reservation.take(COPIES
                 * page.entries().stream().mapToLong(it -> it.json().length).sum());
         String fields = expiredField(head) + (page.next() == null ? "" : "\"next\":\"" + page.next() + "\",");
+        if (request.flag("principals")) {
+            fields += Authorship.principalsField(
+                    rows, tableId, page.entries().stream().map(Entry::snapshotId));
+        }
         return page.entries().stream()
                 .map(entry -> new String(entry.json(), UTF_8))
                 .collect(Collectors.joining(",", "{" + fields + "\"entries\":[", "]}"))

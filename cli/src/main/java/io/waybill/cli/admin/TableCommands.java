@@ -10,6 +10,7 @@ import io.waybill.cli.NodeClient;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,8 +49,9 @@ public final class TableCommands {
                             description = "Default: 20.")
                     int limit,
             @Option(names = "--changes", description = "Show only the changes to columns, properties and refs.")
-                    boolean onlyChanges) {
-        JsonNode newest = newest(remote, table, limit);
+                    boolean onlyChanges,
+            @ArgGroup @Nullable HistoryStart start) {
+        JsonNode newest = newest(remote, table, start == null || onlyChanges ? limit : 1);
         ArrayNode changes = Output.object().arrayNode();
         newest.path("alterations").forEach(alteration -> changes.insert(0, changesRow(alteration)));
         if (onlyChanges) {
@@ -57,8 +59,17 @@ public final class TableCommands {
             return;
         }
         ArrayNode rows = Output.object().arrayNode();
-        newest.at("/metadata/snapshots")
-                .forEach(snapshot -> rows.insert(0, historyRow(snapshot, newest.path("principals"))));
+        if (start == null) {
+            newest.at("/metadata/snapshots")
+                    .forEach(snapshot -> rows.insert(0, historyRow(snapshot, newest.path("principals"))));
+        } else {
+            start.visit(
+                    remote.client(),
+                    table,
+                    limit,
+                    (snapshot, principals) -> rows.add(historyRow(snapshot, principals)));
+            changes.removeAll();
+        }
         remote.table(
                 rows,
                 "sequence",

@@ -20,6 +20,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -146,6 +147,29 @@ class LookingInTest {
                         .findValues("sequence"))
                 .extracting(JsonNode::asInt)
                 .isEqualTo(IntStream.range(0, 50).mapToObj(age -> 80 - age).toList());
+        JsonNode last =
+                operator.json("table", "history", "depot.long", "--limit", 50).get(49);
+        assertThat(operator.json(
+                                "table",
+                                "history",
+                                "depot.long",
+                                "--from",
+                                last.get("snapshot-id").asText(),
+                                "--limit",
+                                3)
+                        .findValuesAsText("sequence"))
+                .containsExactly("31", "30", "29");
+        assertThat(operator.json(
+                                "table",
+                                "history",
+                                "depot.long",
+                                "--at",
+                                Instant.ofEpochMilli(last.get("at-ms").asLong()))
+                        .get(0))
+                .isEqualTo(last);
+        assertThat(operator.run("table", "history", "depot.long", "--from", 1, "--at", Instant.EPOCH)
+                        .error())
+                .contains("mutually exclusive");
     }
 
     @Test

@@ -58,8 +58,14 @@ public final class Authorship {
      * newest {@code alterations}, oldest first.
      */
     public static String fields(Rows rows, TableState table, Stream<Long> snapshotIds, int count) {
+        return principalsField(rows, table.id(), snapshotIds) + "\"alterations\":" + alterations(rows, table, count)
+                + ",";
+    }
+
+    /** The first of those fields. */
+    public static String principalsField(Rows rows, long tableId, Stream<Long> snapshotIds) {
         ObjectNode principals = JsonUtil.mapper().createObjectNode();
-        Lineage lineage = new Lineage(table.id(), new Overlay(rows, List.of()));
+        Lineage lineage = new Lineage(tableId, new Overlay(rows, List.of()));
         snapshotIds.forEach(id -> {
             Lineage.Landed landed = lineage.landed(id);
             if (landed != null && !landed.principal().isEmpty()) {
@@ -67,7 +73,7 @@ public final class Authorship {
                 principals.put(id.toString(), landed.principal());
             }
         });
-        return "\"principals\":" + principals + ",\"alterations\":" + alterations(rows, table, count) + ",";
+        return "\"principals\":" + principals + ",";
     }
 
     private static ArrayNode alterations(Rows rows, TableState table, int count) {
