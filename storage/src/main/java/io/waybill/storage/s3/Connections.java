@@ -78,6 +78,10 @@ final class Connections implements AutoCloseable {
         this.connectionsPerLoop = Math.ceilDiv(settings.maxConnections(), LOOP_COUNT);
     }
 
+    static EventLoop busiestLoop() {
+        return LOOPS.getFirst();
+    }
+
     /** The result completes on an event loop, at the latest when the request times out. */
     CompletableFuture<Response> send(S3Request request, Map<String, String> headers) {
         if (closed) {

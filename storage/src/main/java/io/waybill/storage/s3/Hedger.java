@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  */
 final class Hedger {
     private final Ticker clock;
+    private final ScheduledExecutorService timers;
     private final RetryBudget budget;
 
     // Apart, because a write takes longer than a read, and S3 charges twelve times as much for it.
@@ -35,7 +36,12 @@ final class Hedger {
     /** @param isAnswer tells storage's answer, which may be that there is no such file, from an error */
     record Call(Supplier<CompletableFuture<Response>> send, Predicate<Response> isAnswer) {}
 
-    Hedger(Ticker clock, RetryBudget budget) {
+    /**
+     * @param timers an event loop of the requests. It is awake anyway, whereas a timed wait would wake the JDK's timer
+     *     thread twice for every request.
+     */
+    Hedger(Ticker clock, ScheduledExecutorService timers, RetryBudget budget) {
+        this.timers = timers;
         this.budget = budget;
         this.clock = clock;
         this.reads = new HedgePolicy(clock, 0.1);
@@ -59,7 +65,7 @@ final class Hedger {
     void awaitLosers(S3Location file) throws InterruptedException {
         CompletableFuture<Void> losers = racingWrites.get(file);
         if (losers != null) {
-            var _ = endsWithin(losers, Long.MAX_VALUE);
+            awaitEnd(losers);
         }
     }
 
@@ -81,13 +87,13 @@ final class Hedger {
             CompletableFuture<Void> both =
                     CompletableFuture.allOf(first, second).exceptionally(_ -> null);
             onHedge.accept(both);
-            var _ = endsWithin(CompletableFuture.anyOf(first, second), Long.MAX_VALUE);
+            awaitEnd(CompletableFuture.anyOf(first, second));
             // A first try that has failed is retried at once, since the second may hang until its timeout.
             boolean secondWon = !isAnswered(first, call) && isAnswered(second, call);
             policy.noteRace(secondWon);
             winner = secondWon ? second : first;
         }
-        var _ = endsWithin(winner, Long.MAX_VALUE);
+        awaitEnd(winner);
         // A failure says nothing of how long an answer takes.
         if (isAnswered(winner, call)) {
             policy.noteAnswer(clock.read() - start);
@@ -99,14 +105,19 @@ final class Hedger {
         return attempt.state() == Future.State.SUCCESS && call.isAnswer.test(attempt.resultNow());
     }
 
-    private static boolean endsWithin(CompletableFuture<?> work, long nanos) throws InterruptedException {
+    private boolean endsWithin(CompletableFuture<?> work, long nanos) throws InterruptedException {
+        CompletableFuture<Void> endedOrLate = work.handle((_, _) -> null);
+        Future<?> timer = timers.schedule(() -> endedOrLate.complete(null), nanos, NANOSECONDS);
+        awaitEnd(endedOrLate);
+        timer.cancel(false);
+        return work.isDone();
+    }
+
+    private static void awaitEnd(CompletableFuture<?> work) throws InterruptedException {
         try {
-            var _ = work.get(nanos, NANOSECONDS);
-            return true;
+            var _ = work.get();
         } catch (ExecutionException _) {
-            return true;
-        } catch (TimeoutException _) {
-            return false;
+            // Whoever is given the try reads its failure.
         }
     }
 }

@@ -41,7 +41,7 @@ final class S3Client implements AutoCloseable {
     private final Signer signer;
     private final Connections connections;
     private final RetryBudget budget = new RetryBudget();
-    private final Hedger hedger = new Hedger(Ticker.systemTicker(), budget);
+    private final Hedger hedger = new Hedger(Ticker.systemTicker(), Connections.busiestLoop(), budget);
 
     // S3 limits the two apart.
     private final CongestionWindow reads = new CongestionWindow();
