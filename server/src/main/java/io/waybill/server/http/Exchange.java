@@ -2,12 +2,14 @@ package io.waybill.server.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.netty.util.AttributeKey;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
@@ -31,6 +33,7 @@ final class Exchange {
     /** Only changes to the catalog are large, and a secured cluster knows who sends those. */
     private static final int MAX_OTHER_BODY = 64 << 10;
 
+    private static final AttributeKey<Boolean> USED = AttributeKey.valueOf("used");
     private static final int LONGEST_AWAY_SECONDS = 8;
     private static final Reply SHED = Reply.error(
             Problem.OVERLOADED, "The node cannot answer before its clients give up; this sending changed nothing");
@@ -59,7 +62,7 @@ final class Exchange {
             boolean plusIsSpace = client != null && client.startsWith("Apache Iceberg");
             Routes.Match match = routes.match(request.method().name(), String.valueOf(request.path()), plusIsSpace);
             Route route = match.route();
-            if (isForTheCatalog(route) && lag.storm.refusesNext()) {
+            if (isForTheCatalog(route) && isFirstOnItsConnection() && lag.storm.refusesNext()) {
                 reject(SHED.with("Retry-After", ThreadLocalRandom.current().nextInt(1, LONGEST_AWAY_SECONDS + 1)));
                 return;
             }
@@ -132,6 +135,10 @@ final class Exchange {
     /** Not metrics or the list of nodes, which are needed most in an overload. */
     private static boolean isForTheCatalog(Route route) {
         return route.access() == Route.Access.WRITER || route.path().startsWith("/v1/namespaces");
+    }
+
+    private boolean isFirstOnItsConnection() {
+        return ((ConnectionBase) request.connection()).channel().attr(USED).getAndSet(true) == null;
     }
 
     private void dispatch(Route route, Call head) {

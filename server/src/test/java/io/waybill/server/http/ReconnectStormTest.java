@@ -13,8 +13,8 @@ class ReconnectStormTest {
 
     @ParameterizedTest
     @CsvSource({"false, 1000, 0", "true, 32, 0", "true, 42, 20", "true, 100000, 1024"})
-    void onlyManyHangUpsAtALoopThatIsBehindCostRefusals(boolean isBehind, int hangUps, long refusals) {
-        storm.noteLoop(isBehind, 0);
+    void onlyManyHangUpsAtALoopThatStaysBehindCostRefusals(boolean isBehind, int hangUps, long refusals) {
+        IntStream.range(0, 3).forEach(_ -> storm.noteLoop(isBehind, 0));
         IntStream.range(0, hangUps).forEach(_ -> storm.noteHangUp());
         storm.noteLoop(false, SECONDS.toNanos(1));
 
@@ -23,9 +23,19 @@ class ReconnectStormTest {
 
     @Test
     void nothingIsRefusedOnceTheLoopHasKeptUpForTwoSeconds() {
-        storm.noteLoop(true, 0);
+        IntStream.range(0, 3).forEach(_ -> storm.noteLoop(true, 0));
         IntStream.range(0, 1000).forEach(_ -> storm.noteHangUp());
         storm.noteLoop(false, SECONDS.toNanos(2));
+
+        assertThat(refusals()).isZero();
+    }
+
+    @Test
+    void theHangUpsThatPiledUpDuringAPauseCostNoRefusal() {
+        storm.noteLoop(true, SECONDS.toNanos(12));
+        IntStream.range(0, 1000).forEach(_ -> storm.noteHangUp());
+        storm.noteLoop(true, SECONDS.toNanos(13));
+        IntStream.range(0, 1000).forEach(_ -> storm.noteHangUp());
 
         assertThat(refusals()).isZero();
     }
