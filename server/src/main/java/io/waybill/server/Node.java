@@ -33,6 +33,7 @@ import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
+import io.waybill.server.http.Threads;
 import io.waybill.server.metrics.Gauges;
 import io.waybill.server.metrics.HealthGauges;
 import io.waybill.server.metrics.Metrics;
@@ -42,6 +43,7 @@ import io.waybill.server.routing.Admission;
 import io.waybill.server.routing.Cores;
 import io.waybill.server.routing.DryRun;
 import io.waybill.server.routing.Liveness;
+import io.waybill.server.routing.Loops;
 import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
 import io.waybill.server.security.AccessControl;
@@ -229,7 +231,8 @@ public final class Node implements AutoCloseable {
 
     private List<Route> routes(ClusterApi cluster, SpareKeys spareKeys) {
         List<Route> all = new ArrayList<>();
-        Service routed = metrics.atEntry(router::route);
+        Service routed = metrics.atEntry(
+                Admission.atEntry(router::route, catalog::isReplay, new Loops(Threads.nextRounds(vertx)))::enter);
         all.addAll(cluster.routes());
         all.addAll(access.routes());
         all.add(Route.of(

@@ -1,5 +1,11 @@
 package io.waybill.server.http;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.Streams;
+import io.vertx.core.Vertx;
+import io.vertx.core.internal.VertxInternal;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -18,6 +24,15 @@ public final class Threads {
 
     static long started() {
         return STARTED.sum();
+    }
+
+    /** For each event loop, what runs a task in its next round. A task that is not scheduled would run in this one. */
+    public static List<Executor> nextRounds(Vertx vertx) {
+        return Streams.stream(((VertxInternal) vertx).nettyEventLoopGroup())
+                .<Executor>map(loop -> task -> {
+                    var _ = loop.schedule(task, 0, NANOSECONDS);
+                })
+                .toList();
     }
 
     /** Where to do work that never blocks, and that takes time in proportion to a message's size. */

@@ -20,15 +20,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * The one rule by which an owner takes on work: a request starts once it would get a core promptly, and until then waits
- * in a line, where it costs nothing. So work that has begun keeps its pace however much is offered, and work that waits
- * for storage or a turn holds nobody up. No rate or limit is learnt, so none outlasts a shortage. See journal/admission.md.
+ * The one rule by which a node takes on work: a request starts once it would run promptly, and until then waits in a line,
+ * where it costs nothing. A node has one line for the {@link Loops} that receive requests, and one for the {@link Cores}
+ * that serve its own tables. So work that has begun keeps its pace however much is offered, and work that waits for
+ * storage or a turn holds nobody up. No rate or limit is learnt, so none outlasts a shortage. See journal/admission.md.
  */
 public final class Admission {
     // The lowest rank goes first. Other changes have rank 0, and a read has the number of its client's recent reads.
@@ -38,8 +39,6 @@ public final class Admission {
     private static final double FEW_READS = 8;
     /** One start in this many goes to the oldest request, so that no rank starves. */
     private static final int TURNS = 4;
-    /** Enough that no core idles between two looks at the line, and few enough that each waits about a millisecond. */
-    private static final long MAX_RUNNABLE_PER_CORE = 8;
     /** Beyond this many a busy reader waits only briefly, since each holds a connection and those must not run out. */
     private static final int LONG_LINE = 4096;
     /** About what a core can serve, so that it is neither idle nor busy with refusing them again. */
@@ -53,9 +52,11 @@ public final class Admission {
     private static final Reply REFUSAL =
             Reply.error(Problem.OVERLOADED, "The node has more work than it can do; nothing was changed");
 
-    private final Function<Request, Reply> catalog;
+    /** Given a request as it arrives, and its reply, this makes the work that completes that reply. */
+    private final BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf;
+
     private final Predicate<Request> isReplay;
-    private final Cores cores;
+    private final Capacity capacity;
     private final LoadingCache<String, Habits> clients =
             Caffeine.newBuilder().maximumSize(20_000).executor(Runnable::run).build(_ -> new Habits());
     /** The numbers of requests that were not served, so that a retry keeps its age and is not left to luck again. */
@@ -66,8 +67,8 @@ public final class Admission {
             .asMap();
 
     // The line has no lock, or an event loop could wait for it behind a virtual thread that has no core. Whoever
-    // removes
-    // a number from the first set answers for it, and the others are indexes, which may hold it a little longer.
+    // removes a number from the first set answers for it, and the others are indexes, which may hold it a little
+    // longer.
     private final Set<Long> waiting = ConcurrentHashMap.newKeySet();
     private final NavigableSet<Waiter> byRank =
             new ConcurrentSkipListSet<>(comparingDouble(Waiter::rank).thenComparing(OLDEST_FIRST));
@@ -75,8 +76,6 @@ public final class Admission {
 
     private final AtomicLong arrivals = new AtomicLong();
     private final AtomicLong turns = new AtomicLong();
-    /** The requests that were started and have not had a core yet. */
-    private final AtomicInteger starting = new AtomicInteger();
 
     private final AtomicBoolean isTended = new AtomicBoolean();
     private long sweptAt;
@@ -91,16 +90,44 @@ public final class Admission {
             long number,
             long firstNumber,
             long since,
-            Stages stages,
+            Runnable work,
             CompletableFuture<Reply> reply) {}
 
-    /** @param isReplay whether a request is decided already, which may read the disk; those are never refused */
+    /**
+     * An owner's line.
+     *
+     * @param isReplay whether a request is decided already, which may read the disk; those are never refused
+     */
     public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
-        this.catalog = catalog;
+        this(cores, isReplay, (request, reply) -> {
+            Stages stages = new Stages(System::nanoTime);
+            // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
+            return () -> {
+                var _ = reply.completeAsync(() -> stages.during(() -> catalog.apply(request)), Runnable::run);
+            };
+        });
+    }
+
+    private Admission(
+            Capacity capacity,
+            Predicate<Request> isReplay,
+            BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf) {
+        this.workOf = workOf;
         this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
-        this.cores = cores;
-        this.sweptAt = cores.nanoTime();
+        this.capacity = capacity;
+        this.sweptAt = capacity.nanoTime();
         this.lastReturn = sweptAt;
+    }
+
+    /** The receiving node's line, in front of a router that does not block. */
+    public static Admission atEntry(
+            Function<Request, CompletableFuture<Reply>> router, Predicate<Request> isReplay, Loops loops) {
+        return new Admission(loops, isReplay, (request, reply) -> () -> {
+            var _ = CompletableFuture.completedFuture(request)
+                    .thenCompose(router)
+                    .handle((answer, failure) ->
+                            failure == null ? reply.complete(answer) : reply.completeExceptionally(failure));
+        });
     }
 
     /** The longest that a change, or a load which may lead to one, has now been waiting. A flood of loads does not count. */
@@ -109,16 +136,16 @@ public final class Admission {
     }
 
     /** It does not block, so an event loop may call it. */
-    CompletableFuture<Reply> enter(Request request) {
-        long now = cores.nanoTime();
+    public CompletableFuture<Reply> enter(Request request) {
+        long now = capacity.nanoTime();
         Habits habits = clients.get(Habits.clientOf(request.caller()));
         double reads = habits.count(request.operation().mutates(), now);
         double rank = finishesAnOperation(request) ? FINISHES : reads;
         long number = arrivals.incrementAndGet();
         long first = Objects.requireNonNullElse(turnedAway.remove(identityOf(request)), number);
-        Waiter waiter = new Waiter(
-                request, habits, rank, number, first, now, new Stages(System::nanoTime), new CompletableFuture<>());
-        if (request.operation() == Operation.BORROW || (waiting.isEmpty() && hasRoom())) {
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        Waiter waiter = new Waiter(request, habits, rank, number, first, now, workOf.apply(request, reply), reply);
+        if (request.operation() == Operation.BORROW || (waiting.isEmpty() && capacity.hasRoom())) {
             start(waiter);
         } else {
             waiting.add(waiter.number);
@@ -127,7 +154,7 @@ public final class Admission {
             startNext();
         }
         var _ = request.abandoned().thenRun(() -> {
-            habits.hungUp(now, cores.nanoTime());
+            habits.hungUp(now, capacity.nanoTime());
             if (take(waiter)) {
                 turnAway(waiter, 1);
             }
@@ -149,10 +176,6 @@ public final class Admission {
                 request.caller().key());
     }
 
-    private boolean hasRoom() {
-        return starting.get() < cores.count() && cores.runnable() < MAX_RUNNABLE_PER_CORE * cores.count();
-    }
-
     private boolean take(Waiter waiter) {
         byRank.remove(waiter);
         byAge.remove(waiter);
@@ -162,33 +185,26 @@ public final class Admission {
     private void startNext() {
         for (Waiter next;
                 !waiting.isEmpty()
-                        && hasRoom()
+                        && capacity.hasRoom()
                         && (next = (turns.incrementAndGet() % TURNS == 0 ? byAge : byRank).pollFirst()) != null; ) {
             if (take(next)) {
                 start(next);
             }
         }
         if (!waiting.isEmpty() && !isTended.getAndSet(true)) {
-            cores.soon(this::tend);
+            capacity.soon(this::tend);
         }
     }
 
     private void start(Waiter waiter) {
-        starting.incrementAndGet();
-        cores.start(() -> {
-            starting.decrementAndGet();
-            startNext();
-            // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
-            var _ = waiter.reply.completeAsync(
-                    () -> waiter.stages.during(() -> catalog.apply(waiter.request)), Runnable::run);
-        });
+        capacity.take(waiter.work, this::startNext);
     }
 
     /** Runs every millisecond while any request waits. */
     private void tend() {
         try {
-            if (cores.nanoTime() - sweptAt >= SWEEP_PAUSE) {
-                sweep(cores.nanoTime());
+            if (capacity.nanoTime() - sweptAt >= SWEEP_PAUSE) {
+                sweep(capacity.nanoTime());
             }
         } finally {
             isTended.set(false);
@@ -207,7 +223,7 @@ public final class Admission {
                 refuse(it, now);
             } else if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
                 byRank.add(new Waiter(
-                        it.request, it.habits, REPLAY, it.number, it.firstNumber, it.since, it.stages, it.reply));
+                        it.request, it.habits, REPLAY, it.number, it.firstNumber, it.since, it.work, it.reply));
             }
         }
         delayNanos = longest;
@@ -223,8 +239,8 @@ public final class Admission {
             start(waiter);
             return;
         }
-        long away =
-                Math.clamp(lastReturn - now + SECOND / RETURNS_PER_CORE_SECOND / cores.count(), SECOND, LONGEST_AWAY);
+        long away = Math.clamp(
+                lastReturn - now + SECOND / RETURNS_PER_CORE_SECOND / capacity.count(), SECOND, LONGEST_AWAY);
         lastReturn = now + away;
         turnAway(waiter, away / SECOND);
     }

@@ -1,24 +1,34 @@
 package io.waybill.server.routing;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.waybill.server.http.Threads;
 import java.lang.management.ManagementFactory;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.management.VirtualThreadSchedulerMXBean;
 
-/** The threads and the clock that {@link Admission} works with. Tests put a model in their place. */
-public class Cores {
+/** An owner's cores, which have room while a new virtual thread would get one promptly. Tests put a model in their place. */
+public class Cores extends Capacity {
+    /** Enough that no core idles between two looks at the line, and few enough that each waits about a millisecond. */
+    private static final long MAX_RUNNABLE_PER_CORE = 8;
+
     private static final VirtualThreadSchedulerMXBean SCHEDULER =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-    private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(
-            Thread.ofPlatform().name("admission").daemon().factory());
 
-    private volatile int count = Runtime.getRuntime().availableProcessors();
+    /** The requests that were started and have not had a core yet. */
+    private final AtomicInteger starting = new AtomicInteger();
 
-    int count() {
-        return count;
+    @Override
+    final boolean hasRoom() {
+        return starting.get() < count() && runnable() < MAX_RUNNABLE_PER_CORE * count();
+    }
+
+    @Override
+    final void take(Runnable work, Runnable onRoom) {
+        starting.incrementAndGet();
+        start(() -> {
+            starting.decrementAndGet();
+            onRoom.run();
+            work.run();
+        });
     }
 
     /** The virtual threads that have a core or wait for one. */
@@ -26,17 +36,7 @@ public class Cores {
         return SCHEDULER.getQueuedVirtualThreadCount() + SCHEDULER.getMountedVirtualThreadCount();
     }
 
-    long nanoTime() {
-        return System.nanoTime();
-    }
-
     void start(Runnable work) {
         Threads.VIRTUAL.execute(work);
-    }
-
-    /** Runs a task in a millisecond, on a thread that does not queue behind requests. */
-    void soon(Runnable task) {
-        count = Runtime.getRuntime().availableProcessors(); // A running process can be left with fewer.
-        var _ = TIMER.schedule(task, 1, MILLISECONDS);
     }
 }

@@ -198,7 +198,7 @@ class AdmissionTest {
         return admission.enter(request(operation, client));
     }
 
-    private static Request request(Operation operation, String client) {
+    static Request request(Operation operation, String client) {
         Caller caller = new Caller("", client, null, new UUID(0, 0), null);
         return new Request(operation, Namespace.of("db"), client, Map.of(), new byte[0], caller);
     }
