@@ -70,6 +70,18 @@ class SigningEnginesTest {
     }
 
     @Test
+    void tablesThatPythonLoadsTogetherEachGetTheirOwnAccess() throws IOException {
+        try (Engine python = python(Client.WAYBILL, "together")) {
+            assertThat(python.value("""
+                    names = ["together.a", "together.b"]
+                    for name in names:
+                        catalog.create_table(name, rows.schema).append(rows)
+                    print([table.scan().to_arrow().num_rows for table in catalog.load_tables(names).tables])
+                    """)).isEqualTo("[3, 3]");
+        }
+    }
+
+    @Test
     void waybillsPythonClientOutlivesTheLeader() throws IOException {
         LocalService leader = site.cluster().nodes().getFirst();
         try (Engine python = python(Client.WAYBILL, "outliving")) {
