@@ -181,6 +181,19 @@ class EventsTest {
     }
 
     @Test
+    void aFollowerThatIsBehindIsNotHeldBackByAnOverload() {
+        IntStream.range(0, 1100).forEach(_ -> catalog.send(Operation.UPDATE_NAMESPACE, "", "{}"));
+        AtomicBoolean gaveWay = new AtomicBoolean();
+        events = new Events(catalog.ledger, Platform.system(() -> {
+            gaveWay.set(true);
+            return Duration.ofMinutes(1);
+        }));
+
+        assertThat(after(start)).hasSize(1000);
+        assertThat(gaveWay).isFalse();
+    }
+
+    @Test
     void aFollowerLearnsNoNameThatItMayNotRead() {
         rename("t", "secret");
         catalog.append("secret");

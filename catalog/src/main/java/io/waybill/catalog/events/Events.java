@@ -148,8 +148,8 @@ public final class Events {
         return scanner.isFarBehind(after) ? inTurn(scan) : scan.get();
     }
 
+    /** It does not give way to commits, since a follower that paused before each page would fall ever further behind. */
     private Stretch inTurn(Supplier<Stretch> scan) {
-        platform.giveWay();
         if (!tryAcquireUninterruptibly(turn, TIME_FOR_A_TURN)) {
             throw new Refusal(Problem.OVERLOADED, "Too many followers are reading old events on this node");
         }
