@@ -12,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
@@ -19,6 +21,7 @@ import java.util.function.BiFunction;
  * requests that wait for a node when it falls silent.
  */
 public final class Balancer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     /** As long as HAProxy's two checks and the pause between them. */
     private static final long CHECK_TIMEOUT_MILLIS = 820;
@@ -91,6 +94,7 @@ public final class Balancer implements AutoCloseable {
             }
             if (isUp && reply.status() == 0) {
                 isUp = false;
+                LOG.info("{} is silent: {}", node, reply.problem());
                 down.add(node);
                 waiting.stream()
                         .filter(waiter -> waiter.node().equals(node))
