@@ -2,10 +2,6 @@ package io.waybill.tables.cleanup;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
-import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
-import com.fasterxml.jackson.core.filter.TokenFilter;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.EvictingQueue;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
@@ -23,6 +19,23 @@ public final class ExpiredLists {
     private static final int LISTS_TO_TRY = 16;
 
     private ExpiredLists() {}
+
+    /** A snapshot and its list. Overload breeds replays, so the rest of it is skipped and not built into a tree. */
+    private record Named(long id, String list) {
+        static Named read(JsonParser json) throws IOException {
+            long id = 0;
+            String list = "";
+            while (json.nextValue() != JsonToken.END_OBJECT) {
+                switch (json.currentName()) {
+                    case "snapshot-id" -> id = json.getValueAsLong();
+                    case "manifest-list" -> list = json.getText();
+                    default -> {}
+                }
+                json.skipChildren();
+            }
+            return new Named(id, list);
+        }
+    }
 
     /** The first and the last few of many lists. */
     private static final class Ends {
@@ -46,17 +59,15 @@ public final class ExpiredLists {
     public static boolean areNamedBy(byte[] metadataFile, LongPredicate isRetained, Warehouse warehouse) {
         Ends catalogs = new Ends();
         Ends writers = new Ends();
-        try (JsonParser snapshots = new FilteringParserDelegate(
-                JsonUtil.mapper().createParser(MetadataFiles.open(metadataFile)),
-                new JsonPointerBasedFilter("/snapshots"),
-                TokenFilter.Inclusion.ONLY_INCLUDE_ALL,
-                false)) {
-            snapshots.nextToken();
-            while (snapshots.nextToken() == JsonToken.START_OBJECT) {
-                JsonNode snapshot = JsonUtil.mapper().readTree(snapshots);
-                if (!isRetained.test(snapshot.path("snapshot-id").asLong())) {
-                    String list = snapshot.path("manifest-list").asText();
-                    (Manifests.isCatalogs(list) ? catalogs : writers).add(list);
+        try (JsonParser json = JsonUtil.mapper().createParser(MetadataFiles.open(metadataFile))) {
+            json.nextToken();
+            while (json.nextValue() != null && !"snapshots".equals(json.currentName())) {
+                json.skipChildren();
+            }
+            while (json.nextToken() == JsonToken.START_OBJECT) {
+                Named snapshot = Named.read(json);
+                if (!isRetained.test(snapshot.id)) {
+                    (Manifests.isCatalogs(snapshot.list) ? catalogs : writers).add(snapshot.list);
                 }
             }
         } catch (IOException _) {
