@@ -30,6 +30,10 @@ alone, and for 4 s while another client asked for the ranking without a pause. E
 The first version was a wrong guess. A scan never blocks, so it never gives its carrier up, and a local node has four carriers. Commits waited for the whole scan.
 The two versions were not timed alternately.
 
+The pass for the metrics at first ran every 30 s, and gave way for a second at most. In a profile of overloaded nodes at the peak it took 1.5 to 2% of the CPU. It now
+reads 500 tables every 2 s, and only once a minute while commits wait. Stopping it altogether would silence the alerts. The figures above are from before
+that change, and its gain was not measured.
+
 ## What a summary cannot say
 
 - **Partitions.** Ten thousand small files may be one in each partition, which no compaction improves. Such a table would head the ranking for ever, and the job would

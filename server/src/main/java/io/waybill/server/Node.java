@@ -150,7 +150,7 @@ public final class Node implements AutoCloseable {
                 limits.buffers(),
                 new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
-        health = new HealthScan(ledger, halfOfTheCores(), Platform.system(this::commitDelay)::giveWay);
+        health = new HealthScan(ledger, halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
         healthGauges = new HealthGauges(health);
         metrics.watch(healthGauges);
         audit = security.auditLog(seams.clock());

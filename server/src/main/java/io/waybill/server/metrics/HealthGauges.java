@@ -1,6 +1,7 @@
 package io.waybill.server.metrics;
 
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -8,8 +9,10 @@ import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.health.Ranking;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Finding;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,11 @@ import org.slf4j.LoggerFactory;
 public final class HealthGauges implements MeterBinder {
     private static final Logger LOG = LoggerFactory.getLogger(HealthGauges.class);
     private static final List<Finding> FINDINGS = List.of(Finding.values());
+    private static final Duration PAUSE = Duration.ofSeconds(2);
+    private static final Duration NOTABLE_DELAY = Duration.ofMillis(10);
+
+    /** Histories grow fastest in an overload, so even one of hours must not silence the alerts. */
+    private static final int MOST_PAUSES = 30;
 
     private final HealthScan scan;
     private volatile Map<Finding, Number> tables = Map.of();
@@ -27,6 +35,14 @@ public final class HealthGauges implements MeterBinder {
 
     public HealthGauges(HealthScan scan) {
         this.scan = scan;
+    }
+
+    /** Comes before each few hundred tables of a refresh. It spreads the work out, and holds it while commits wait for cores. */
+    public static void giveWay(Supplier<Duration> commitDelay) {
+        int pauses = 0;
+        do {
+            Uninterruptibles.sleepUninterruptibly(PAUSE);
+        } while (++pauses < MOST_PAUSES && commitDelay.get().compareTo(NOTABLE_DELAY) > 0);
     }
 
     public void refresh() {
