@@ -41,7 +41,7 @@ and began with about the same p99, so they are the fairest pair. In the third th
   starting snapshot has expired, which takes 10 s here. We think that these are strict writers on the busiest ordinary tables, whose retry reads storage for each
   snapshot since its base and so never catches up. We did not keep those runs' events. But `workloads/strict-beside-appends.json` gives four tables the mix and rate of the peak's busiest
   ordinary one, 11 commits a second, with blobs of 32 ms. In one run on quiet cores, 15 row deltas ended that way, and **the appends beside them had a p99 of 4.4 s,**
-  presumably from turns. With six tables and 25 ms none gave up, and the slowest took 8 s. No cure has been tried.
+  presumably from turns. With six tables and 25 ms none gave up, and the slowest took 8 s. That guess was wrong: [overwrites were the cause](turns-beside-appends.md), and that page has the cure.
 - **After a kill,** the first 3 s are within 2 s, but the windows from 3 and 18 s are over 1.5 times the p99 before.
 - **After a freeze,** the first 3 s have a p99 of 6.5 s. That is about the workers' timeout of 5 s and one more commit, so we take it for requests that had been sent to
   the frozen node. Only a client or a balancer can resend those sooner. The window of its return is also over the limit, and six operations of Iceberg's unaided clients failed.

@@ -1,5 +1,8 @@
 # Turns that help
 
+[turns-beside-appends.md](turns-beside-appends.md) has since changed the turns of writers that validate. It also found that the open-loop rates below
+leave out what the unaided clients land on the same table, which was 0.7 a second in a later run.
+
 ## The problem
 
 With slow blobs, 40 strict stock writers that offered 61 commits a second landed 2.2, from 0 to 24 each. A writer that needed over 5 s still got turns,
