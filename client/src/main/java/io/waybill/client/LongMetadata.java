@@ -74,6 +74,14 @@ final class LongMetadata {
         return bare;
     }
 
+    /** Fetches its snapshots and statistics now. Spark's expiry looks at the earlier version only when they have gone. */
+    static TableMetadata fetched(TableMetadata metadata) {
+        var unused = metadata.snapshots().size()
+                + metadata.statisticsFiles().size()
+                + metadata.partitionStatisticsFiles().size();
+        return metadata;
+    }
+
     /**
      * The content of the file by which an engine ships the table to its workers, who need no history. A clean-up that
      * went by it would delete the files of all other snapshots, and an incremental scan would miss their rows. So it lists

@@ -44,7 +44,7 @@ final class MetadataFiles {
 
     /** @param whole whether the file must list even a paged history */
     static Filed find(Version version, boolean whole, FileIO io, Latest latest) {
-        TableMetadata metadata = whole ? version.metadata() : version.copy();
+        TableMetadata metadata = version.copy();
         if (!version.hasWindow() && version.hasSameContent(latest.load(false))) {
             Version filed = latest.load(true);
             if (filed.hasFile() && version.hasSameContent(filed)) {
@@ -54,6 +54,9 @@ final class MetadataFiles {
         // Tools that look for a table's newest file go by the ending .metadata.json, which this one avoids.
         String location = pathIn(metadata, "copy-" + UUID.randomUUID() + ".metadata.json.gz");
         TableMetadata located = version.metadataAt(location);
+        if (whole && version.isPaged()) {
+            metadata = LongMetadata.fetched(located);
+        }
         try {
             TableMetadataParser.overwrite(metadata, io.newOutputFile(location));
             return new Filed(version, whole, located, io);

@@ -122,10 +122,12 @@ class WindowedTablesTest {
             spark.run("CREATE NAMESPACE %s WITH PROPERTIES %s".formatted(namespace, windowOf(1)));
             spark.run("CREATE TABLE %s (engine STRING, id BIGINT)".formatted(table));
             try (Engine flink = Engine.flink(site, Client.STOCK)) {
-                CompletableFuture<?> running = job.start(flink);
-                while (Integer.parseInt(trino.value("SELECT count(*) FROM " + table)) < 50 && !running.isDone()) {
+                // So slowly that it cannot finish, which would discard its checkpoints.
+                CompletableFuture<?> running = new FlinkJob(table, 600, 1, checkpoints).start(flink);
+                while (Integer.parseInt(trino.value("SELECT count(*) FROM " + table)) < 2 && !running.isDone()) {
                     Thread.sleep(100);
                 }
+                assertThat(running).isNotDone();
             }
             spark.run("REFRESH TABLE " + table);
             IntStream.range(0, 3).forEach(id -> spark.run("INSERT INTO %s VALUES ('spark', %d)".formatted(table, id)));
@@ -158,6 +160,46 @@ class WindowedTablesTest {
 
             assertThat(flink.value("SELECT count(*), count(DISTINCT k) FROM " + table))
                     .isEqualTo("4|4");
+        }
+    }
+
+    /** Above 500 snapshots the client fetches pages, and ships its workers a file without history. */
+    @Test
+    void sparkAndFlinkWorkOnAPagedHistory(@TempDir Path checkpoints) throws Exception {
+        Site site = Site.shared(Backend.BLOB_SERVICE);
+        NodeClient node = new NodeClient(site.cluster().uris(), Duration.ofMinutes(1));
+        String ofSpark = "SELECT id FROM paged.t %s WHERE engine = 'spark'";
+        try (Engine spark = Engine.spark(site, Client.WAYBILL);
+                Engine flink = Engine.flink(site, Client.WAYBILL)) {
+            spark.run("CREATE NAMESPACE paged WITH PROPERTIES " + windowOf(3));
+            spark.run("CREATE TABLE paged.t (engine STRING, id BIGINT)");
+            spark.run("INSERT INTO paged.t VALUES ('spark', 0)");
+            spark.run("INSERT OVERWRITE paged.t VALUES ('spark', 1)");
+            String second = spark.value("SELECT max_by(snapshot_id, committed_at) FROM paged.t.snapshots");
+            String then = spark.value("SELECT cast(max(committed_at) AS STRING) FROM paged.t.snapshots");
+            IntStream.range(0, 510)
+                    .forEach(_ -> node.post("/v1/namespaces/paged/tables/t/append", Map.of("data-files", List.of())));
+            new FlinkJob("waybill.paged.t", 200, 100, checkpoints).start(flink).join();
+            spark.run("REFRESH TABLE paged.t");
+
+            spark.run("""
+                    MERGE INTO paged.t USING (SELECT 'spark' AS name) ON engine = name
+                    WHEN MATCHED THEN UPDATE SET id = 2""");
+            spark.run("ALTER TABLE paged.t ADD COLUMN note STRING");
+            spark.run("CALL system.rewrite_data_files(table => 'paged.t', options => map('rewrite-all', 'true'))");
+            spark.run("""
+                    CALL system.remove_orphan_files(table => 'paged.t', older_than => TIMESTAMP '2100-01-01',
+                      prefix_listing => true)""");
+            String deleted = spark.value("CALL system.expire_snapshots('paged.t', TIMESTAMP '%s')".formatted(then));
+
+            assertThat(deleted).as("the first snapshot's data file").startsWith("1|");
+            assertThat(spark.run(ofSpark.formatted(""))).containsExactly("2");
+            assertThat(spark.run(ofSpark.formatted("VERSION AS OF " + second))).containsExactly("1");
+            assertThat(spark.run(ofSpark.formatted("TIMESTAMP AS OF '" + then + "'")))
+                    .containsExactly("1");
+            assertThat(flink.value("SELECT count(*) FROM waybill.paged.t")).isEqualTo("201");
+            spark.run("CALL system.rollback_to_snapshot('paged.t', %s)".formatted(second));
+            assertThat(spark.run("SELECT id FROM paged.t")).containsExactly("1");
         }
     }
 

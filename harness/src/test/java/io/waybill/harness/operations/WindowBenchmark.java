@@ -2,11 +2,14 @@ package io.waybill.harness.operations;
 
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
+import io.waybill.cli.NodeClient;
 import io.waybill.client.WaybillCatalog;
+import io.waybill.client.WaybillTable;
 import io.waybill.protocol.Ownership;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,10 +26,13 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.SerializableTable;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTCatalog;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,7 +88,9 @@ class WindowBenchmark {
                 commits.put("stock load and append", name -> append(stock, name));
                 commits.put("our load and append", name -> append(ours, name));
                 commits.put("our load and row delta", name -> rowDelta(ours.loadTable(name)));
+                startExpiring(ours.table(pair.getFirst()));
                 commits.forEach(this::inTurns);
+                readByRange(ours);
                 for (int death = 0; death < DEATHS; death++) {
                     afterTheOwnersDeath(stock, death);
                 }
@@ -97,6 +105,36 @@ class WindowBenchmark {
         pair.forEach(name -> ours.createTable(name, SCHEMA));
         pair.forEach(name -> append(ours, name));
         LongHistories.restoreWith(cluster, Map.of(pair.get(0), SNAPSHOTS, pair.get(1), WINDOW));
+    }
+
+    /** Sets a retention as long as the history, so that 60 snapshots fall due each second, as on a table in its steady state. */
+    private void startExpiring(WaybillTable table) {
+        String path = "/v1/namespaces/db/tables/" + pair.getFirst().name();
+        NodeClient node = new NodeClient(cluster.uris(), Duration.ofMinutes(1));
+        JsonNode oldest = node.get(path + "/history?forward=true&limit=2").get("entries");
+        // The very first is real, and so dated after all the others.
+        Map<String, Object> removal =
+                Map.of("action", "remove-snapshots", "snapshot-ids", List.of(oldest.at("/0/snapshot-id")));
+        node.post(path, Map.of("requirements", List.of(), "updates", List.of(removal)));
+        long age = System.currentTimeMillis() - oldest.at("/1/timestamp-ms").asLong();
+        table.updateProperties()
+                .set(TableProperties.MAX_SNAPSHOT_AGE_MS, "" + age)
+                .commit();
+    }
+
+    private void readByRange(WaybillCatalog ours) {
+        long middle = System.currentTimeMillis() - 8L * SNAPSHOTS;
+        long id = ours.table(pair.getFirst()).snapshotAsOf(middle).snapshotId();
+        long earlier =
+                ours.table(pair.getFirst()).snapshotAsOf(middle - 16L * 10_000).snapshotId();
+        time("our load and a snapshot by time", 0, 100, name -> ours.table(name).snapshotAsOf(middle));
+        time("our load and a snapshot by id", 0, 100, name -> ours.table(name).snapshot(id));
+        time(
+                "our load and 10,000 ancestors",
+                0,
+                10,
+                name -> SnapshotUtil.snapshotIdsBetween(ours.table(name), earlier, id));
+        time("our load and serializing", 0, 100, name -> SerializableTable.copyOf(ours.table(name)));
     }
 
     /** The first rounds only warm the JVMs up. */
@@ -149,7 +187,7 @@ class WindowBenchmark {
     }
 
     private static void print(String what, Samples samples) {
-        for (int table = 0; table < 2; table++) {
+        for (int table = 0; table < 2 && !samples.millis.get(table).isEmpty(); table++) {
             List<Double> sorted = samples.millis.get(table).stream().sorted().toList();
             System.out.printf(
                     "%-38s %-4s n %4d  p50 %6.1f  p99 %6.1f  nodes' CPU %6.2f ms%n",
