@@ -36,7 +36,7 @@ for three rounds after one to warm up. CPU is that of all three nodes. The peak 
 | A writer's, with keys | 1,272; 1,297; 1,050 | 1,952 |
 | A reader's, with keys | 1,414; 1,266; 1,240 | 1,671 |
 
-So the aim that a load costs no more is missed, by about 13% in the medians. A reader's load also asks for a read index on the receiving node, since only current
+So the aim that a load costs no more is missed, by about 13% in the medians. A reader's load then also asked for a read index on the receiving node, since only current
 rules may say that it cannot write. Most of the added bytes are presumably MinIO's session token, which holds the policy.
 
 By arithmetic, 30,000 tables in use by one principal on three nodes need 75 calls to STS a second. Without replacement in the background, over 1% of the
@@ -45,6 +45,26 @@ peak's loads would wait for one. After a restart of all nodes every first load d
 These figures are from the first cache, which left expiry and refresh to Caffeine's asynchronous cache. On two loaded cores `VendingTest` then failed or timed out in 12 of 20 runs,
 at least once by giving out keys past half of their life. The likely cause is that such a cache dates an entry only after its caller has the value, so that a pause in between
 counts for nothing. Now each use compares the keys' own time with the clock.
+
+### Without a second read index
+
+The same loads were timed again with both compilers, on 12 quiet cores, from `wrk` on 18 connections. The three cases alternated in rounds of 3 s each, five after three to warm up.
+Each build ran once, so compare cases within a build. The last column is the median of the rounds' ratios.
+
+| Build | Load | CPU, µs | Over a load without keys |
+| --- | --- | --- | --- |
+| Before | Without keys | 574; 392; 461; 454; 571 | |
+| | A writer's | 557; 411; 488; 537; 567 | 5% |
+| | A reader's | 561; 673; 653; 741; 697 | 42% |
+| After | Without keys | 472; 487; 520; 473; 512 | |
+| | A writer's | 505; 468; 532; 530; 588 | 7% |
+| | A reader's | 533; 518; 546; 527; 530 | 6% |
+
+The table's owner has just had a read index for the load, so it now sends the version of the rules along. If the receiving node's copy has that version, it is current.
+The other option was to make every grant of `write` wait a second, as revocations do. That would slow a script that gives a thousand grants to 17 minutes.
+
+About 30 µs remain, so the aim is still missed on an empty table. In a profile of 1,660 samples, joining the reply was 1.7%, the cache of keys 1.1%, the grants 0.8% and reading the
+version 0.7%. The join has since lost a needless buffer, which was not timed.
 
 ## Clients
 

@@ -67,6 +67,34 @@ class AppendOnlyTest extends OnOneTable {
         assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "5");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void anAppendMayMergePartitionedManifestsOfDeletesAndOfAnEarlierFormat(int formatVersion) {
+        call(Operation.DROP_TABLE, "");
+        table = catalog.create(
+                NAME.name(), Map.of("format-version", "1", "write.data.path", catalog.warehouse + "/data"));
+        List<DataFile> files = List.of(catalog.newFile(1), catalog.newFile(2), catalog.newFile(3));
+        files.forEach(file -> table.newFastAppend().appendFile(file).commit());
+        table.updateProperties().set("format-version", "" + formatVersion).commit();
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(files.get(0), false, formatVersion))
+                .commit();
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(files.get(1), true, formatVersion))
+                .commit();
+        table.newDelete().deleteFile(files.get(2)).commit();
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
+
+        Prepared merging = Prepared.of(
+                table, it -> it.newAppend().appendFile(catalog.newFile(4)).commit());
+
+        assertThat(merging.snapshot().allManifests(table.io())).hasSize(2);
+        assertThat(TestCatalog.metadata(send(merging.request()))
+                        .currentSnapshot()
+                        .snapshotId())
+                .isEqualTo(merging.snapshot().snapshotId());
+    }
+
     @Test
     void anAppendMayStartABranchBeStagedOrBringItsOwnStatistics() {
         for (Consumer<Table> change : List.<Consumer<Table>>of(

@@ -118,7 +118,7 @@ public final class Delegation implements AutoCloseable {
     private CompletableFuture<Reply> serve(
             Call call, TableIdentifier table, Function<Permit, CompletableFuture<Reply>> answer) {
         Principal principal = call.principal();
-        return grants.privilegeOf(principal, table)
+        return grants.privilegeOf(principal, table, null)
                 // A staged table's files are open only to those who could create it.
                 .thenCompose(privilege -> finder.find(
                                 table,
@@ -134,22 +134,24 @@ public final class Delegation implements AutoCloseable {
                 });
     }
 
+    /** A 304 keeps the client's handout in use too, so it counts only if that is fresh and suits the caller. */
     private CompletableFuture<Reply> load(Request request, Service catalog) {
         Principal principal = request.caller().principal();
-        CompletableFuture<Privilege> granted = grants.privilegeOf(principal, request.table());
         Matcher held = TAG.matcher(request.parameters().getOrDefault(IF_NONE_MATCH, ""));
-        // A 304 keeps the client's handout in use too. Without a grant, the catalog's own check says how to refuse.
-        CompletableFuture<String> tag = held.matches() && clock.millis() < Long.parseLong(held.group(3))
-                ? granted.thenApply(privilege ->
-                                held.group(2).equals(holder(principal, privilege)) ? held.group(1) + '"' : "")
-                        .exceptionally(_ -> "")
-                : completedFuture("");
-        return tag.thenCompose(
-                        it -> catalog.handle(request.with(Map.of(IF_NONE_MATCH, it, TableReads.DEFINITION, "true"))))
-                .thenCompose(reply -> switch (reply.status()) {
-                    case 200 -> extend(reply, principal, request.table(), granted, null);
-                    case 304 -> completedFuture(reply.with("ETag", held.group()));
-                    default -> completedFuture(reply);
+        String tag = held.matches() && clock.millis() < Long.parseLong(held.group(3)) ? held.group(1) + '"' : "";
+
+        return catalog.handle(request.with(Map.of(IF_NONE_MATCH, tag, TableReads.DEFINITION, "true")))
+                .thenCompose(reply -> {
+                    if (reply.status() >= 400) {
+                        return completedFuture(reply);
+                    }
+                    CompletableFuture<Privilege> granted = grants.privilegeOf(
+                            principal, request.table(), reply.headers().get(Grants.RULES));
+                    return reply.status() == 200
+                            ? extend(reply, principal, request.table(), granted, null)
+                            : granted.thenCompose(privilege -> held.group(2).equals(holder(principal, privilege))
+                                    ? completedFuture(new Reply(304, Map.of("ETag", held.group()), new byte[0], false))
+                                    : load(request.with(Map.of(IF_NONE_MATCH, "")), catalog));
                 });
     }
 
@@ -169,7 +171,7 @@ public final class Delegation implements AutoCloseable {
                     new String(body, UTF_8),
                     json -> json.at("/metadata/location").asText());
         }
-        return extend(shown, call.principal(), table, grants.privilegeOf(call.principal(), table), staged)
+        return extend(shown, call.principal(), table, grants.privilegeOf(call.principal(), table, null), staged)
                 .exceptionally(failure -> Reply.error(
                         Problem.UNAVAILABLE,
                         "The request succeeded, but no access to the table's storage can be given: "

@@ -1,5 +1,6 @@
 package io.waybill.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -58,6 +59,20 @@ final class RuleBook {
         } catch (Rejection e) {
             return current().thenApply(check);
         }
+    }
+
+    /** The version of the rules in this node's rows. It may block. */
+    String storedVersion() {
+        return textOf(ledger.rows().get(RuleRows.VERSION));
+    }
+
+    /** Whether the copy has this version. No later check then sees an older one. */
+    boolean holds(String version) {
+        return textOf(copy.version()).equals(version);
+    }
+
+    private static String textOf(byte @Nullable [] version) {
+        return version == null ? "" : new String(version, UTF_8);
     }
 
     /** Notes that the node's rows hold every change up to now. */

@@ -11,11 +11,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers delegation's questions from the node's rules. */
 record TableGrants(RuleBook rules) implements Grants {
     @Override
-    public CompletableFuture<Privilege> privilegeOf(Principal principal, TableIdentifier table) {
+    public CompletableFuture<Privilege> privilegeOf(
+            Principal principal, TableIdentifier table, @Nullable String latestRules) {
         Scope scope = scopeOf(table);
         Function<Rules, Privilege> most = current -> {
             var _ = current.require(principal, Level.READ, scope);
@@ -24,8 +26,9 @@ record TableGrants(RuleBook rules) implements Grants {
                     : current.allows(principal, Level.APPEND, scope) ? Privilege.APPEND : Privilege.READ;
         };
         // To give less is to say no to writing, which takes current rules.
+        boolean areCurrent = latestRules != null && rules.holds(latestRules);
         return rules.check(most)
-                .thenCompose(held -> held == Privilege.WRITE
+                .thenCompose(held -> areCurrent || held == Privilege.WRITE
                         ? completedFuture(held)
                         : rules.current().thenApply(most));
     }

@@ -5,6 +5,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
+import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
@@ -81,7 +82,17 @@ public final class TokenAccess implements AccessControl {
     public Function<Request, Reply> atOwner(Function<Request, Reply> catalog) {
         return request -> request.caller().principal().isAnonymous() && request.operation() != Operation.BORROW
                 ? Reply.error(Problem.UNAVAILABLE, OpenAccess.LACKS_SECRET)
-                : catalog.apply(request);
+                : withRules(request, catalog.apply(request));
+    }
+
+    /** A load has just made the rows current on the node that served it, which is the first to see its reply. */
+    private Reply withRules(Request request, Reply reply) {
+        return request.operation() == Operation.LOAD_TABLE
+                        && request.flag(TableReads.DEFINITION)
+                        && reply.status() < 400
+                        && !reply.headers().containsKey(Grants.RULES)
+                ? reply.with(Grants.RULES, rules.storedVersion())
+                : reply;
     }
 
     @Override

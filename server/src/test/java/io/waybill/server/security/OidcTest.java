@@ -94,6 +94,12 @@ class OidcTest {
     }
 
     @Test
+    void aNestedClaimGivesItsStringsAsGroups() throws Exception {
+        assertThat(tokens.read(sign(publish("Ed25519"), "EdDSA", "JWT")).join().groups())
+                .containsExactly("oidc-group:a");
+    }
+
+    @Test
     void aTokenOfAnotherKindIsRefused() throws Exception {
         assertRefused(sign(publish("Ed25519"), "EdDSA", "logout+jwt"), Rejection.class);
     }
@@ -121,7 +127,8 @@ class OidcTest {
 
     private static String sign(KeyPair key, String algorithm, String type) throws GeneralSecurityException {
         String text = Base64URL.encode("{\"alg\": \"%s\", \"typ\": \"%s\"}".formatted(algorithm, type)) + "."
-                + Base64URL.encode("{\"iss\": \"provider\", \"aud\": \"waybill\", \"sub\": \"ana\", \"exp\": 100}");
+                + Base64URL.encode(
+                        "{\"iss\": \"provider\", \"aud\": \"waybill\", \"sub\": \"ana\", \"exp\": 100, \"realm\": {\"groups\": [\"a\", null, 7, \"a\"]}}");
         Signature signature = Signature.getInstance("EdDSA");
         signature.initSign(key.getPrivate());
         signature.update(text.getBytes(UTF_8));

@@ -66,7 +66,8 @@ public record ExtendedObject(Content object, boolean gzipped, Segment rest) impl
                     return read;
                 }
                 atEnd = true;
-                in = new ByteArrayInputStream(rewrite(source.readAllBytes()));
+                // Asking for one byte more reaches the end, without the large buffer that reading all would allocate.
+                in = new ByteArrayInputStream(rewrite(source.readNBytes(endBytes + 1)));
                 return in.read(buffer, offset, count);
             }
 

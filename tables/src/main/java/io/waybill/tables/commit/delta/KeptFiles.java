@@ -39,6 +39,8 @@ final class KeptFiles {
             throw AppendOnly.refusal("renumbers the table's files");
         }
 
+        List<Manifest> replaced =
+                delta.dropped().stream().filter(Manifest::hasLiveFiles).toList();
         Multiset<HashCode> kept = HashMultiset.create();
         for (SentFiles.Contents own : delta.created()) {
             for (FileEntry entry : own.entries()) {
@@ -47,7 +49,7 @@ final class KeptFiles {
                     throw AppendOnly.refusal("removes " + entry.path());
                 }
             }
-            if (!delta.dropped().isEmpty()) {
+            if (!replaced.isEmpty()) {
                 DecodedFile.forEach(
                         table,
                         own.manifest(),
@@ -56,7 +58,7 @@ final class KeptFiles {
                         (entry, file) -> kept.add(digest(entry, file)));
             }
         }
-        for (Manifest dropped : delta.dropped()) {
+        for (Manifest dropped : replaced) {
             DecodedFile.forEach(table, dropped, manifests.open(dropped), FileEntry::isLive, (entry, file) -> {
                 if (!kept.remove(digest(entry, file))) {
                     throw AppendOnly.refusal("removes or redescribes " + entry.path());
