@@ -59,7 +59,8 @@ final class Disaster {
     private Disaster(Network network, LocalCluster cluster) {
         this.network = network;
         this.cluster = cluster;
-        this.appends = new Appends(network, cluster.warehouse(), TABLES);
+        // Files in the warehouse's root would make every table's directory shared, and nothing would be deleted.
+        this.appends = new Appends(network, cluster.warehouse() + "/files", TABLES);
         this.removals = new Removals(network, appends, cluster, TABLES);
     }
 
