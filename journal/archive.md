@@ -39,7 +39,12 @@ about 150 s with the replay. Rows, notes and listing a day's 430,000 segments co
 - The first wait for the archive was inside a table's hand-over, where an expiry could hold other commits up for 500 ms. Reading `Lender` showed it. The reply now carries a flag outwards.
 - The first `faults disaster`, at 3,000 a second, lost nothing. It had acknowledged only 63,695 of 120,000 appends in time, and probably none near the end. A run with none in its last second now fails.
 - The profiled run, at 0.4 of the peak on 12 cores, was overloaded, and 76 operations gave up. It has no twin without the archive.
-- Two of the three runs with the archive were slower than their twins, by far more than the profile explains. The machine was short of CPU in one. It needs a quiet machine.
+- Two of the three runs with the archive were slower than their twins, by far more than the profile explains. The machine was short of CPU in one. 
+  Their append p50s were 17, 20 and 25 ms without and 22, 38 and 19 with. Three pairs on a machine of their own, at twice the rate, showed no such difference.
+- A restore of 2.6 GB served after 58 and 43 s on a busy machine, which would be far too slow for a day's keys. Followers copied at 60 to 100 MB/s. In a third run the leader's stacks were mostly in allocating
+  buffers for the pieces, perhaps from first touching a new heap. On a machine of its own 15 GB took 159 s, so about 130 MB/s. That copy is what to speed up next.
+- The first run of `faults disaster --rate 20 --stall 170` saw no deletion, because its data files made every directory shared. With that mended and `--seconds 380`, 1,218 removals of tables, 180 revocations and 2,938 deletions held.
+- The age that `faults disaster` gives to the earliest lost commit is too low under load: 0 ms for 429 commits. It takes the time before it kills, and its clients note replies late. The count is the better measure.
 
 ## An archive that has lost its end
 
