@@ -68,6 +68,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} stopped a change because of a bug of its own. Report the error in its log."
 
+      - alert: WaybillCollectionOverdue
+        expr: waybill_collector_overdue_seconds > 6 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "A managed table on {{ $labels.instance }} still has files that should be gone. The node's log names it."
+
       - alert: WaybillNotTakenOver
         expr: min by (job) (waybill_deletes_files) == 0
         for: 15m

@@ -244,6 +244,39 @@ paths:
           description: It was dropped without a purge, and an engine has deleted its files.
         5XX: { $ref: '#/components/responses/Unknown' }
 
+  /v1/namespaces/{namespace}/tables/{table}/collection:
+    parameters:
+      - $ref: '#/components/parameters/Namespace'
+      - $ref: '#/components/parameters/Table'
+    get:
+      operationId: showCollection
+      summary: A dry run, which lists the files that the catalog would delete from a managed table now
+      parameters:
+        - name: orphans
+          in: query
+          description: Also list storage, for files that no commit has named.
+          schema: { type: boolean, default: false }
+      responses:
+        '200':
+          description: Only `managed` is given for a table that is not, and no files where there is an obstacle.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [managed]
+                properties:
+                  managed: { type: boolean }
+                  retention-waits: { type: boolean, description: Whether an expiry would stop a sink. }
+                  oldest-expiry-at-ms: { type: integer, format: int64, description: Of those whose files are still there. }
+                  obstacle: { type: string, description: Why nothing is deleted. }
+                  directories: { type: array, items: { type: string }, description: Where files may be deleted. }
+                  files: { type: array, maxItems: 10000, items: { type: string } }
+                  orphans: { type: array, maxItems: 10000, items: { type: string } }
+                  complete: { type: boolean, description: False if more files may be due. }
+        '404': { $ref: '#/components/responses/Refused' }
+        '429': { description: The node is already making two dry runs. }
+        5XX: { $ref: '#/components/responses/Unknown' }
+
   /v1/namespaces/{namespace}/tables/{table}/accept:
     parameters:
       - $ref: '#/components/parameters/Namespace'

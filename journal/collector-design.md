@@ -1,7 +1,8 @@
 # One collector: a chain of differences, and no index of files
 
-**The collector is built and deletes in managed tables, but it is not ready for the peak.** Up to "Steps" this page is the design as it
-was chosen. [What is built](#what-is-built) says where the code departs from it, and [What is left](#what-is-left) is the order of work.
+**The collector is built and deletes in managed tables.** Up to "Steps" this page is the design as it
+was chosen. [What is built](#what-is-built) says where the code departs from it, and [What is left](#what-is-left) what it lacks.
+Its locks are in [deletion-locks-by-batch.md](deletion-locks-by-batch.md), and files that no commit named in [orphan-files.md](orphan-files.md).
 
 ## The problem
 
@@ -171,13 +172,13 @@ Files that no commit ever named need a listing of storage, and are a separate pi
 | --- | --- | --- |
 | 1. Differences | Built | `Differences`, `Root`; `DifferencesTest`, `RandomHistory` |
 | 2. The property and the rows | Built. A managed table also keeps a retention | `Managed`, `Uncollected`, `Draft.isCollected` |
-| 3. The dry run | Built, but only as `Catalog.dryRunOfCollector` | `Look`, `Roots`, `Collector`; the simulation's `CollectionChecker` |
+| 3. The dry run | Built, with a route and a command | `Look`, `Roots`, `Collector`, `CollectionReport`; the simulation's `CollectionChecker` |
 | 4. Remembered differences | Built, without the two flags | `CollectorRows` |
-| 5. Batches and locks | `DeleteObjects` is built. **The locks are not mended** | `LeanS3FileIO.deleteFiles`, `DeletionLocks.Deletions` |
+| 5. Batches and locks | Built | `LeanS3FileIO.deleteFiles`, `DeletionLocks`, `Deletions` |
 | 6. Deleting | Built, through `DeletionLocks.during` and `BackupHolds.horizon` | `Disposal`; `ManagedTablesTest` |
-| 7. Replacing the old code | Not begun. A purge does take the files that were waiting for a look | `Purge` |
+| 7. Replacing the old code | [In part](#step-7-one-way-to-delete-and-three-ways-to-find) | `Disposal` |
 
-It adds about 1,400 lines to the product and removes 60. The guess was 500 and 550.
+Before the new locks and orphans, it added about 1,400 lines to the product and removed 60. The guess was 500 and 550.
 
 A commit asks whether its table is managed only if it removes snapshots or statistics. Any other commit gains one small object, and no
 read, row or condition. An expiry in a table that is not managed reads a few rows more, and writes none more.
@@ -235,30 +236,37 @@ What it and the tests found:
    The collector could not yet delete. It looks like the search's limit in docs/limits.md, a manifest lost between two whole snapshots, which the
    simulation's engine can cause. A direct test has since shown that limit, and [the search follows merges](tables-that-come-back.md#a-manifest-between-two-whole-snapshots).
 
+## Keeping engines from deleting
+
+One test, `Managed.collects`, switches on the collector, `s3.delete-enabled=false` and keys without `DeleteObject`. A namespace can change it without a new
+version, so it is part of a load's ETag. A staged create keeps the right to delete, since no collector comes for a table that never exists.
+
+It does not ask whether the directory is shared, which takes scans that no load should make. So in a shared directory nobody deletes. That is the safe side, and the dry run says so.
+
+**The grace became a property** because no real node could be tested otherwise: a jump of the clocks is a standstill, and counts towards no wait. It is also the right
+knob for a table with long queries. `BackupHolds.horizon` used to leave an archive of up to an hour to the grace, and now always subtracts it.
+
+**The retention waits** for stock Flink upserts on format 3. Waiting for every Flink sink would wedge hot append-only tables, and the last commit alone may be an empty checkpoint.
+So a sink's row remembers that it has once committed delete files. The catalog cannot tell which client the next start of a job will use, so the owner says so.
+
+**An unreadable table** first made every other give up its due files for good. Now it only puts them off. But an encrypted table is there to stay, and rows would then grow
+without end, so `waybill.managed.beside-unreadable.enabled` lets an owner overrule the doubt.
+
+## Step 7: one way to delete, and three ways to find
+
+Looks, orphans, purges and the catalog's own garbage all delete through `Disposal` now: one lock, one recheck, bulk requests, one budget and one count. Reprieves had gone before.
+We did not make purges and garbage rows into looks, so **the collector did not remove code, as was hoped.** The reasons are from reading the code, not from a trial:
+
+- 6335daf keeps the catalog's manifests while a tag holds older history, and a registered snapshot's list always. A look would delete those, and an upgrade must not.
+- Garbage rows cost no read. Looks at tables that only expire would cost as many GETs as managed ones, and would stop whenever an engine deleted a list, as engines may there.
+- A purge also takes files that a manifest only marks as deleted, and what it can read of a damaged manifest. A look takes neither, so a purge would erase less.
+- Rows of released versions need their reader anyway.
+
 ## What is left
 
-Before it can be released:
-
-1. **Mend the locks.** Each collected file still leaves a lock row for 25 hours, so some 200,000 files a day slow every table's commits. Short-lived
-   locks do not help: a delayed command that found no lock would land after the lock had come and gone, and ten minutes of the peak are 8 million
-   rows anyway. The candidate above stands. A batch that gets no answer also leaves two rows for each file for good.
-2. **Engines must stop deleting in a managed table.** An expired snapshot whose list an engine has deleted ends every look until it is due.
-   An engine that expires hourly, or daily under nightly backups, can stop collection for good, and the rows then grow. Loads and
-   credentials do not yet forbid deletion.
-3. **The retention must wait where it would stop a sink,** as with stock Flink's upserts on format 3, and old metadata files must go without
-   `write.metadata.delete-after-commit.enabled`.
-4. **Measure it on a real cluster, and give it a budget of requests.** It has never run in a node, and `DeleteObjects` only against the local blob service.
-   A node takes four tables at a time and waits for the slowest. Each table's sighting is a command of its own, and differences are
-   remembered 32 to a command. A look takes 200,000 files at most and reads all kept rows again, which is some 25 times for a day of a hot table.
-   Its memory is not reserved, and one snapshot's difference is held whole.
-5. **A route and a command for the dry run, and metrics:** files deleted, rows waiting, the oldest sighting, looks that ended early, and tables spared.
-6. **Step 7.**
-
-Files that it leaves, all safely:
-
-- All of a table's, while any table in the catalog is unreadable, as for a purge. They are given up and not put off, which is harsh for one encrypted table.
-- All of a table that was unregistered and registered again, since its directory then counts as shared for good.
-- Those of snapshots that a search expired as broken, if the table had no row yet. If it had one they are collected, and "Tables that come back" in
-  docs/history.md does not say so.
-
-A slow look can also remember a difference for a snapshot that another has just collected. That row stays until the table goes.
+- A look takes 200,000 files at most and reads all kept rows again, which is some 90 times for a day of a hot table. That was not run with millions of snapshots.
+- Its memory is bounded by counts (8 looks, 256 open files) and not reserved, and one snapshot's difference is held whole.
+- An engine with keys of its own that deletes the lists of snapshots which are not yet due ends every look until they are. If it does so hourly, nothing is collected, and the alert fires.
+- Spark's `DROP TABLE ... PURGE` sends a plain drop and deletes by itself, so it strands a managed table's files.
+- A table that was unregistered and registered again counts as shared for good.
+- A slow look can remember a difference for a snapshot that another has just collected. That row stays until the table goes.

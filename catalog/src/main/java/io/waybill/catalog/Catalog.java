@@ -45,6 +45,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.commit.Refused;
 import io.waybill.tables.files.Parallel;
@@ -133,7 +134,7 @@ public final class Catalog {
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.history = new HistoryReads(ledger, checks);
         this.views = new Views(ledger, warehouse, platform.random());
-        this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform);
+        this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform, settings.collectorRequests());
     }
 
     /** The table whose owner should serve a request, or null if any node will do. */
@@ -206,7 +207,11 @@ public final class Catalog {
 
     /** Lists the files that the collector would delete from a table now, or returns null if it would not look at it. */
     public Collector.@Nullable DryRun dryRunOfCollector(TableIdentifier table) {
-        return janitor.collector().dryRun(table);
+        return janitor.collector().dryRun(table, Look.MAX_FILES);
+    }
+
+    public Janitor.Stats upkeep() {
+        return janitor.stats();
     }
 
     /** Prepares this node to take tables over from others. Call it about every half minute. */
@@ -249,6 +254,7 @@ public final class Catalog {
             case LOAD_TABLES ->
                 new JointLoad(ledger, pipeline, checks, reads)
                         .load(request, Body.parse(request.body()).require());
+            case SHOW_COLLECTION -> janitor.report().of(request);
             case LIST_TABLES -> synced(rows -> Listing.of(rows, request, Names.Kind.TABLE));
             case LIST_VIEWS -> synced(rows -> Listing.of(rows, request, Names.Kind.VIEW));
             case LOAD_VIEW -> synced(rows -> Views.load(rows, request.table()));

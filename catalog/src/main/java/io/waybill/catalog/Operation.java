@@ -35,7 +35,8 @@ public enum Operation {
     LOOK_UP_KEY(false),
     /** Between nodes only: asks a table's owner for a loan of it. */
     BORROW(false),
-    ACCEPT_TABLE(true);
+    ACCEPT_TABLE(true),
+    SHOW_COLLECTION(false);
 
     private final boolean mutates;
 

@@ -10,12 +10,24 @@ import java.util.List;
  * @param cacheBytes the heap that cached tables and manifest lists may take
  * @param maxInFlight the changes that this node works on at once; beyond that it answers 429
  * @param workingBytes the heap that requests may take between them, for parsed bodies and files
+ * @param collectorRequests how many requests a second this node may send to storage in order to delete files
  */
 public record Settings(
-        List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight, long workingBytes) {
+        List<String> warehouses,
+        boolean checkDataFiles,
+        long cacheBytes,
+        int maxInFlight,
+        long workingBytes,
+        int collectorRequests) {
+    public static final int DEFAULT_COLLECTOR_REQUESTS = 5000;
     public static final long DEFAULT_WORKING_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
     public Settings(List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight) {
         this(warehouses, checkDataFiles, cacheBytes, maxInFlight, DEFAULT_WORKING_BYTES);
+    }
+
+    public Settings(
+            List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight, long workingBytes) {
+        this(warehouses, checkDataFiles, cacheBytes, maxInFlight, workingBytes, DEFAULT_COLLECTOR_REQUESTS);
     }
 }

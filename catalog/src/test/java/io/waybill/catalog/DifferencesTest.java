@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.catalog.simulation.Reachability;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.Differences;
+import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Root;
@@ -25,8 +26,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Iceberg's library writes the histories, and says what they reach. */
 class DifferencesTest {
     private final TestCatalog catalog = new TestCatalog();
-    private final Warehouse warehouse =
-            new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false);
+    private final PacedStorage storage = new PacedStorage(
+            new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false),
+            () -> {});
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("differences.seeds", 6));
@@ -48,7 +50,7 @@ class DifferencesTest {
             Set<String> reached = new HashSet<>();
             some.forEach(root -> reached.addAll(reachability.of(table, table.snapshot(root.id()))));
 
-            assertThat(sum(Differences.exact(warehouse), some)).isEqualTo(reached);
+            assertThat(sum(Differences.exact(storage), some)).isEqualTo(reached);
         }
     }
 
@@ -60,9 +62,8 @@ class DifferencesTest {
                 table.currentSnapshot().allManifests(catalog.io).getFirst().path();
         catalog.io.deleteFile(manifest);
 
-        assertThatThrownBy(() -> sum(Differences.exact(warehouse), roots(table)))
-                .isInstanceOf(Refusal.class);
-        assertThat(sum(Differences.ofWhatIsLeft(warehouse), roots(table)))
+        assertThatThrownBy(() -> sum(Differences.exact(storage), roots(table))).isInstanceOf(Refusal.class);
+        assertThat(sum(Differences.ofWhatIsLeft(storage), roots(table)))
                 .containsExactlyInAnyOrder(manifest, table.currentSnapshot().manifestListLocation());
     }
 
@@ -72,7 +73,7 @@ class DifferencesTest {
         Root landedWithTwo =
                 new Root(1, 1, null, catalog.load("t").currentSnapshot().manifestListLocation(), 2);
 
-        assertThatThrownBy(() -> sum(Differences.exact(warehouse), List.of(landedWithTwo)))
+        assertThatThrownBy(() -> sum(Differences.exact(storage), List.of(landedWithTwo)))
                 .hasMessageContaining("fewer files");
     }
 
@@ -87,7 +88,8 @@ class DifferencesTest {
     private static Set<String> sum(Differences differences, List<Root> snapshots) {
         Set<String> files = ConcurrentHashMap.newKeySet();
         snapshots.forEach(snapshot -> files.add(snapshot.list()));
-        Differences.batches(Differences.chain(snapshots, null))
+        differences
+                .batches(Differences.chain(snapshots, null))
                 .forEach(batch -> differences.read(batch, (_, _, file) -> files.add(file)));
         return files;
     }

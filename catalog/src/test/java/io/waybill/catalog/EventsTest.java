@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Events, the authors in a table's history, and loads of several tables, on a ledger in memory. */
 class EventsTest {
-    private final TestCatalog catalog = upgraded(new TestCatalog());
+    private final TestCatalog catalog = new TestCatalog();
     private final Table table = catalog.create("t", Map.of());
     private Events events = new Events(catalog.ledger, Platform.system());
     private Predicate<Event.Name> readable = _ -> true;
@@ -225,10 +225,10 @@ class EventsTest {
         catalog.append("t");
         Map<String, String> foreign =
                 Map.of("after", page(Map.of()).get("cursor").asText());
-        events = new Events(upgraded(new TestCatalog()).ledger, Platform.system());
+        events = new Events(new TestCatalog().ledger, Platform.system());
         assertThat(error(foreign)).isEqualTo("410 CursorExpiredException");
 
-        TestCatalog longer = upgraded(new TestCatalog(Duration.ofMinutes(1)));
+        TestCatalog longer = new TestCatalog(Duration.ofMinutes(1));
         IntStream.range(0, 5).forEach(i -> longer.create("t" + i, Map.of()));
         events = new Events(longer.ledger, Platform.system());
         assertThat(error(foreign)).isEqualTo("410 CursorExpiredException");
@@ -236,10 +236,10 @@ class EventsTest {
 
     @Test
     void aCommitThatWasBuiltBeforeTheUpgradeEndedAndLandsAfterItHasItsEvent() {
-        TestCatalog old = new TestCatalog();
+        TestCatalog old = TestCatalog.beforeUpgrade();
         old.create("t", Map.of());
         assertThat(Feed.head(old.ledger.rows()).number()).isZero();
-        Catalog node = old.newNode(before("propose", old.ledger, () -> upgraded(old)));
+        Catalog node = old.newNode(before("propose", old.ledger, () -> old.raiseFormat()));
 
         node.handle(old.request(
                 Operation.APPEND, "t", TestCatalog.appendOf(old.newFile(0)).toString()));
@@ -277,7 +277,7 @@ class EventsTest {
         catalog.append("t");
         String ahead = page(Map.of()).get("cursor").asText();
         long snapshot = catalog.append("t");
-        Ledger behind = upgraded(new TestCatalog()).ledger;
+        Ledger behind = new TestCatalog().ledger;
         AtomicBoolean synced = new AtomicBoolean();
         Ledger lagging = Reflection.newProxy(
                 Ledger.class,
@@ -357,13 +357,6 @@ class EventsTest {
         assertThat(List.of(List.of("t", "absent"), List.<String>of(), Collections.nCopies(101, "t")))
                 .map(names -> catalog.owner.handle(loadOf(names)).status())
                 .containsExactly(404, 400, 400);
-    }
-
-    private static TestCatalog upgraded(TestCatalog catalog) {
-        ClusterFormat format = new ClusterFormat(catalog.ledger, "n1", ClusterFormat.NEWEST);
-        format.negotiate(Set.of("n1"));
-        format.negotiate(Set.of("n1"));
-        return catalog;
     }
 
     private static Ledger before(String call, Ledger ledger, Runnable step) {

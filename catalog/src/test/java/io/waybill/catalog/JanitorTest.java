@@ -140,8 +140,9 @@ class JanitorTest {
         AtomicInteger rows = new AtomicInteger();
         catalog.ledger.rows().scan(new byte[] {0}, new byte[] {-1}, (_, _) -> rows.incrementAndGet() > 0);
         assertThat(rows)
-                .as("the namespace, and the two marks of the index of directories")
-                .hasValue(3);
+                .as(
+                        "the namespace, the feed's position, and two rows each for the cluster's format and the index of directories")
+                .hasValue(6);
     }
 
     @Test

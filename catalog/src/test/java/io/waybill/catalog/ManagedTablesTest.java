@@ -3,6 +3,8 @@ package io.waybill.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
@@ -15,15 +17,17 @@ import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.CollectorRows;
-import io.waybill.tables.cleanup.DeletionLocks;
-import io.waybill.tables.cleanup.Disposal;
 import io.waybill.tables.cleanup.Look;
+import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Grace;
+import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,8 +44,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.RowDelta;
@@ -67,7 +73,7 @@ class ManagedTablesTest {
     private static final TableIdentifier NAME = TableIdentifier.of(TestCatalog.NAMESPACE, "t");
 
     /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
-    private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
+    private TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("managed.seeds", 3));
@@ -76,7 +82,7 @@ class ManagedTablesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void storageEndsWithExactlyWhatIcebergReaches(int seed) {
-        raiseFormat();
+
         Random random = new Random(seed);
         RandomHistory history = new RandomHistory(catalog, 1 + seed % 3, properties(Managed.PROPERTY, "true"), random);
         for (int round = 0; round < 4; round++) {
@@ -100,7 +106,7 @@ class ManagedTablesTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aTableIsManagedByItsNamespaceOrTheCatalogAndThenKeepsARetention(boolean byCatalog) {
-        raiseFormat();
+
         DataFile erased = erase(catalog.create("t", properties(TableProperties.MAX_SNAPSHOT_AGE_MS, "1")));
         assertThat(manage(byCatalog ? Namespace.empty() : TestCatalog.NAMESPACE, "true"))
                 .isEqualTo(200);
@@ -113,12 +119,13 @@ class ManagedTablesTest {
 
     @Test
     void loadsForbidDeletionExactlyWhileTheCollectorIsOn() {
+        catalog = TestCatalog.beforeUpgrade();
         Table table = catalog.create("t", properties());
         manage(TestCatalog.NAMESPACE, "true");
         Reply early = load("");
         assertThat(forbidsDeletion(early)).as("before the cluster's format").isFalse();
 
-        raiseFormat();
+        catalog.raiseFormat();
         Reply managed = load(early.headers().get("ETag"));
         assertThat(forbidsDeletion(managed)).isTrue();
         assertThat(load(managed.headers().get("ETag")).status()).isEqualTo(304);
@@ -164,7 +171,7 @@ class ManagedTablesTest {
     @ParameterizedTest
     @CsvSource({"3, true, true", "3, false, false", "2, true, false"})
     void theRetentionWaitsOnlyForAFlinkSinkThatHasUpsertedOnFormatThree(int format, boolean upserts, boolean waits) {
-        raiseFormat();
+
         Table table = catalog.create(
                 "t",
                 properties(
@@ -224,6 +231,133 @@ class ManagedTablesTest {
     }
 
     @Test
+    void anErasedRowsFileIsGoneWithinTheStatedTimeThoughNoLookIsWorthwhile() {
+        Duration retention = Duration.ofHours(2);
+        Duration archive = Duration.ofHours(24);
+        Table table = catalog.create(
+                "t",
+                properties(
+                        Managed.PROPERTY,
+                        "true",
+                        TableProperties.MAX_SNAPSHOT_AGE_MS,
+                        "" + retention.toMillis(),
+                        TableProperties.MIN_SNAPSHOTS_TO_KEEP,
+                        "20"));
+        DataFile erased = erase(table);
+        long bound = catalog.ledger.now()
+                + retention.plus(archive).plusHours(25).plusMinutes(15).toMillis();
+        IntStream.range(0, 20).forEach(_ -> catalog.append("t"));
+        Catalog node = nodeWhoseLedgerGives("restorableMillis", archive.toMillis());
+
+        while (catalog.files.contains(erased.location()) && catalog.ledger.now() < bound) {
+            catalog.advance(Duration.ofSeconds(30));
+            node.sweep(_ -> true);
+        }
+
+        assertThat(catalog.files).doesNotContain(erased.location());
+        assertThat(catalog.ledger.now())
+                .as("the worst case")
+                .isGreaterThan(bound - Duration.ofMinutes(16).toMillis());
+    }
+
+    @Test
+    void anUnreadableTablePutsOffTheCollectionOfOthersUntilTheirOwnerOverrulesIt() {
+        DataFile erased = expiredFile();
+        Overlay rows = new Overlay(catalog.ledger.rows(), List.of());
+        Footprint.addUnreadable(rows, tableId() + 1);
+        catalog.ledger
+                .propose(new Command(null, List.of(), List.copyOf(rows.edits().all())))
+                .join();
+        collect();
+        assertThat(catalog.files).contains(erased.location());
+        assertThat(report().path("obstacle").asText()).contains("cannot read another table");
+        assertThat(catalog.owner.upkeep().overdueMillis()).isPositive();
+
+        catalog.table("t", "owner")
+                .updateProperties()
+                .set("waybill.managed.beside-unreadable.enabled", "true")
+                .commit();
+        sweep(catalog.owner);
+        assertThat(catalog.files).doesNotContain(erased.location());
+        assertThat(catalog.owner.upkeep().overdueMillis()).isZero();
+    }
+
+    @Test
+    void theReportOfADryRunListsWhatTheNextLookDeletes() {
+        expiredFile();
+        makeDue();
+        List<String> listed =
+                report().path("files").valueStream().map(JsonNode::asText).toList();
+        Set<String> before = Set.copyOf(catalog.files);
+        sweep(catalog.owner);
+
+        assertThat(Sets.difference(before, catalog.files)).isNotEmpty().containsExactlyInAnyOrderElementsOf(listed);
+        assertThat(catalog.owner.upkeep().deletedFiles()).isEqualTo(listed.size());
+        assertThat(catalog.get(catalog.other, Operation.SHOW_COLLECTION, "absent", Map.of())
+                        .status())
+                .isEqualTo(404);
+    }
+
+    @Test
+    void aCommitOfOtherFilesLandsWhileTheCollectorIsDeletingBesideThem() {
+        DataFile erased = expiredFile();
+        makeDue();
+        AtomicInteger status = new AtomicInteger();
+        sweep(catalog.newNodeThatDeletesAfter(file -> {
+            if (file.equals(erased.location())) {
+                status.set(append("t", catalog.newFile(0)));
+            }
+        }));
+
+        assertThat(status).hasValue(200);
+    }
+
+    @Test
+    void aLookLeavesAFewRowsOfLocksHoweverManyFilesItDeletesAndThoseGoInADay() {
+        Table table = managedTable();
+        IntStream.range(0, 20).forEach(_ -> erase(table));
+        expire(_ -> true);
+        collect();
+        assertThat(rowsUnder('D', 'E', 'G'))
+                .as("two areas, and a batch with its files")
+                .isEqualTo(4);
+
+        for (Duration time : List.of(Duration.ofMinutes(16), Duration.ofHours(25))) {
+            catalog.advance(time);
+            catalog.owner.sweep(Chore.GARBAGE, name -> name.name().equals("marks"));
+        }
+        assertThat(rowsUnder('D', 'E', 'G')).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"before, true", "during, true", "after, true", "before, false", "during, false", "after, false"})
+    void aCommitOnABaseThatIsBeingCollectedBringsInNoFileThatGoes(String when, boolean staged) {
+        Table table = managedTable();
+        DataFile erased = catalog.newFile(0);
+        table.newAppend().appendFile(erased).commit();
+        Prepared late = Prepared.of(table, draft -> {
+            AppendFiles append = draft.newFastAppend().appendFile(catalog.newFile(0));
+            (staged ? append.stageOnly() : append.toBranch("side")).commit();
+        });
+        table.newDelete().deleteFile(erased).commit();
+        expire(_ -> true);
+        makeDue();
+        Supplier<Reply> commit = Suppliers.memoize(
+                () -> catalog.send(Operation.COMMIT_TABLE, "t", late.request().toString()));
+
+        switch (when) {
+            case "before" -> sweepWithStepBeforeLocks(commit::get);
+            case "during" -> sweep(catalog.newNodeThatDeletesAfter(_ -> commit.get()));
+            default -> sweep(catalog.owner);
+        }
+
+        System.out.println("STALE " + when + staged + commit.get().status()
+                + TestCatalog.text(commit.get()).substring(0, 120));
+        assertThat(commit.get().status()).isNotEqualTo(500);
+        assertThat(catalog.files).containsAll(reached());
+    }
+
+    @Test
     void aValueOtherThanTrueOrFalseIsRefused() {
         assertThat(manage(TestCatalog.NAMESPACE, "yes")).isEqualTo(400);
     }
@@ -231,8 +365,8 @@ class ManagedTablesTest {
     @ParameterizedTest
     @CsvSource({"false, true, true", "true, false, true", "true, true, false"})
     void nothingIsRecordedOrDeletedWithoutTheClusterFormatThePropertyAndGc(boolean format, String managed, String gc) {
-        if (format) {
-            raiseFormat();
+        if (!format) {
+            catalog = TestCatalog.beforeUpgrade();
         }
         erase(catalog.create("t", properties(Managed.PROPERTY, managed, TableProperties.GC_ENABLED, gc)));
         Set<String> before = reached();
@@ -254,7 +388,7 @@ class ManagedTablesTest {
         catalog.advance(Duration.ofMinutes(11));
         sweep(catalog.owner);
         assertThat(catalog.files).doesNotContain(erased.location());
-        assertThat(collectorRows()).as("only the flag").isOne();
+        assertThat(collectorRows()).as("only the flag and the enrolment").isEqualTo(2);
     }
 
     @Test
@@ -407,7 +541,7 @@ class ManagedTablesTest {
 
     @Test
     void aFileOutsideTheTablesOwnDirectoriesStays() {
-        raiseFormat();
+
         DataFile erased = erase(catalog.create("t", Map.of(Managed.PROPERTY, "true")));
         String list = catalog.load("t").snapshots().getFirst().manifestListLocation();
         expire(_ -> true);
@@ -429,19 +563,19 @@ class ManagedTablesTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void looksThatReadAFewRowsAtATimeTakeExactlyTheUnreachedFiles(int seed) {
-        raiseFormat();
+
         new RandomHistory(catalog, 2, properties(Managed.PROPERTY, "true"), new Random(seed)).grow(50);
         Set<String> before = reached();
         expire(snapshot -> snapshot.sequenceNumber() % (2 + 3 * (seed % 8)) != 0);
         Set<String> others = Set.copyOf(Sets.difference(catalog.files, Sets.difference(before, reached())));
         Warehouse warehouse = new Warehouse(
                 catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
-        Disposal disposal = new Disposal(warehouse, new DeletionLocks(catalog.ledger), warehouse::roots);
+        PacedStorage storage = new PacedStorage(warehouse, () -> {});
         List<Look> looks = new ArrayList<>();
         do {
             looks.add(new Look(
-                    new CollectorRows(catalog.ledger, tableId()), warehouse, Integer.MAX_VALUE, 4 + 4 * (seed % 5)));
-            assertThat(disposal.carryOut(looks.getLast())).isTrue();
+                    new CollectorRows(catalog.ledger, tableId()), storage, Integer.MAX_VALUE, 4 + 4 * (seed % 5)));
+            assertThat(looks.getLast().carryOut(warehouse::roots)).isTrue();
         } while (!looks.getLast().isWhole());
 
         assertThat(looks).hasSizeGreaterThan(1);
@@ -533,7 +667,7 @@ class ManagedTablesTest {
     }
 
     private Table managedTable() {
-        raiseFormat();
+
         return catalog.create("t", properties(Managed.PROPERTY, "true"));
     }
 
@@ -542,12 +676,6 @@ class ManagedTablesTest {
         Map<String, String> all = new HashMap<>(Map.of("write.data.path", catalog.warehouse + "/data"));
         Lists.partition(List.of(pairs), 2).forEach(pair -> all.put(pair.getFirst(), pair.getLast()));
         return all;
-    }
-
-    private void raiseFormat() {
-        while (ClusterFormat.inForce(catalog.ledger.rows()) < 2) {
-            new ClusterFormat(catalog.ledger, "node", 2).negotiate(Set.of("node"));
-        }
     }
 
     private int manage(Namespace namespace, String value) {
@@ -640,5 +768,19 @@ class ManagedTablesTest {
         AtomicInteger rows = new AtomicInteger();
         RowKind.COLLECTOR.forEach(catalog.ledger.rows(), tableId(), (_, _) -> rows.incrementAndGet());
         return rows.get();
+    }
+
+    private JsonNode report() {
+        return TestCatalog.json(catalog.get(catalog.other, Operation.SHOW_COLLECTION, "t", Map.of()));
+    }
+
+    private int rowsUnder(char... tags) {
+        List<byte[]> keys = new ArrayList<>();
+        for (char tag : tags) {
+            catalog.ledger
+                    .rows()
+                    .scan(new Packer().tag(tag).pack(), new Packer().tag(tag).packEnd(), (key, _) -> keys.add(key));
+        }
+        return keys.size();
     }
 }

@@ -222,7 +222,7 @@ class RetentionTest extends OnOneTable {
 
     @Test
     void aWindowReopensATableThatHasOutgrownItsFileAndKeepsItsHistory() {
-        catalog.raiseFormat();
+
         outgrowTheFile();
         Reply refused = get(Operation.LOAD_TABLE, Map.of());
         assertThat(refused.status()).isEqualTo(413);

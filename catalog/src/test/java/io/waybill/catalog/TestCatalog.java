@@ -113,8 +113,20 @@ final class TestCatalog {
 
     /** The ledger's time never steps back, so only a new one can be behind the nodes' clocks. */
     TestCatalog(Duration ledgersLead) {
+        this(ledgersLead, true);
+    }
+
+    private TestCatalog(Duration ledgersLead, boolean isUpgraded) {
         advance(ledgersLead);
+        if (isUpgraded) {
+            raiseFormat();
+        }
         send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
+    }
+
+    /** As if a node of release 6335daf were still a member. */
+    static TestCatalog beforeUpgrade() {
+        return new TestCatalog(Duration.ZERO, false);
     }
 
     /** A node with nothing in its caches. */

@@ -30,7 +30,6 @@ import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.util.JsonUtil;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
@@ -40,14 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WindowTest extends OnOneTable {
     private static final String WINDOW = "waybill.history.window";
 
-    @BeforeEach
-    void upgrade() {
-        catalog.raiseFormat();
-    }
-
     @Test
     void nothingIsHiddenWhileAnOlderNodeMayOwnTheTable() {
-        TestCatalog mixed = new TestCatalog();
+        TestCatalog mixed = TestCatalog.beforeUpgrade();
         mixed.create("t", Map.of(WINDOW, "1", WINDOW + "-ms", "0"));
         LongStream.range(0, 3).forEach(_ -> mixed.append("t"));
         assertThat(mixed.load("t").snapshots()).hasSize(3);

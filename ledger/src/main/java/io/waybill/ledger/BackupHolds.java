@@ -14,8 +14,6 @@ public final class BackupHolds {
     private static final Duration LONGEST = Duration.ofHours(49);
     /** In which the next backup can be copied off its node. */
     private static final Duration AFTER_THE_NEXT = Duration.ofHours(1);
-    /** No file is deleted sooner after it became unused, so an archive with no longer a retention needs no hold. */
-    private static final Duration SHORTEST_WAIT = Duration.ofHours(1);
 
     private BackupHolds() {}
 
@@ -64,11 +62,10 @@ public final class BackupHolds {
      */
     public static long horizon(Ledger ledger) {
         long now = ledger.now();
-        long restorable = ledger.restorableMillis() > SHORTEST_WAIT.toMillis() ? ledger.restorableMillis() : 0;
         return all(ledger.rows()).stream()
                 .filter(hold -> hold.untilMillis >= now)
                 .mapToLong(Hold::fromMillis)
-                .reduce(now - restorable - Standstills.millisWithinAnyWait(ledger), Math::min);
+                .reduce(now - ledger.restorableMillis() - Standstills.millisWithinAnyWait(ledger), Math::min);
     }
 
     public static boolean any(Ledger ledger) {

@@ -170,7 +170,8 @@ public final class NodeConfig {
                 flag(Option.CHECK_DATA_FILES),
                 bytes(Option.CACHE_SIZE),
                 count(Option.MAX_CHANGES),
-                bytes(Option.MAX_WORKING));
+                bytes(Option.MAX_WORKING),
+                count(Option.COLLECTOR_REQUESTS));
     }
 
     /** What a client's {@code warehouse} may be. */

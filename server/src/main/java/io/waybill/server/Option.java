@@ -30,6 +30,7 @@ enum Option {
                                     .getMaxFileDescriptorCount()
                             / 2))),
     MAX_WORKING("limits.working", Settings.DEFAULT_WORKING_BYTES + "B"),
+    COLLECTOR_REQUESTS("collector.requests-per-second", Integer.toString(Settings.DEFAULT_COLLECTOR_REQUESTS)),
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
     /** For disks that may ignore a sync. {@code RaftConfig.marksEveryCommit} says what it gains and why it is off. */

@@ -3,6 +3,7 @@ package io.waybill.catalog.owner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
@@ -256,9 +257,13 @@ final class Attempt {
             }
             transaction.requireFit();
             DeletionLocks locks = new DeletionLocks(ledger);
+            boolean besideOldNodes = ClusterFormat.inForce(ledger.rows()) < 2;
             tips.keySet()
-                    .forEach(lane ->
-                            locks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
+                    .forEach(lane -> locks.admit(
+                            requireNonNull(drafts.get(lane)).restsOn(),
+                            beganMillis,
+                            besideOldNodes,
+                            transaction::require));
             rebased = drafts.values().stream().anyMatch(Draft::isRebased);
             Lane first = targets.getFirst().lane();
             return new Decision(

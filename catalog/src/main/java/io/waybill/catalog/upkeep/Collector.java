@@ -1,5 +1,6 @@
 package io.waybill.catalog.upkeep;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
@@ -10,12 +11,12 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.CollectorRows;
+import io.waybill.tables.cleanup.CollectorRows.Enrolment;
 import io.waybill.tables.cleanup.CollectorRows.Sighting;
-import io.waybill.tables.cleanup.DeletionLocks;
-import io.waybill.tables.cleanup.Disposal;
 import io.waybill.tables.cleanup.Look;
+import io.waybill.tables.cleanup.Orphans;
+import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.files.Parallel;
-import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.MetadataJson;
@@ -28,176 +29,253 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a managed table gets a {@link Look}, which of its expired snapshots are due, and in which directories their
- * files may go. The {@link Janitor} runs it. A snapshot is due once the table's {@link Grace} has passed since its expiry was sighted, unless a backup or a
- * restore point has it.
+ * Decides when a managed table gets a {@link Look} or a search for {@link Orphans}, which of its expired snapshots are due, and
+ * in which directories files may go. The {@link Janitor} runs it. A snapshot is due once the table's {@link Grace} has passed
+ * since its expiry was sighted, unless a backup or a restore point has it.
  */
 public final class Collector {
+    /**
+     * Lets a table's files go while the catalog cannot read another table. It is off by default, since that table may name
+     * them. Turn it on beside encrypted tables that keep to their own files. See journal/collector-design.md.
+     */
+    static final String BESIDE_UNREADABLE = "waybill.managed.beside-unreadable.enabled";
+
     /** A table is visited so many times in its grace. Each visit that finds a new expiry writes a row. */
     private static final int VISITS_PER_GRACE = 12;
 
     private static final Duration LONGEST_PAUSE = Duration.ofMinutes(5);
-    /** A short grace shortens the longest wait to so many times itself. */
-    private static final int GRACES_PER_WAIT = 24;
     /** How long a due snapshot may wait for others, with which to share the cost of a look. */
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
-
+    /** A short grace shortens that wait to so many times itself. */
+    private static final int GRACES_PER_WAIT = 24;
     /** After this a table gets no further look until the others have had theirs. */
     private static final Duration TIME_PER_TABLE = Duration.ofMinutes(1);
 
-    private static final int FILES_PER_LOOK = 200_000;
-
+    private static final Duration NOTABLE_DELAY = Duration.ofHours(1);
     private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
     private final Ledger ledger;
     private final Pipeline pipeline;
-    private final Warehouse warehouse;
+    private final PacedStorage storage;
     private final Deleter deleter;
     /** By table, the ledger's time before which it needs no visit. */
     private final Map<Long, Long> resting = new ConcurrentHashMap<>();
+    /** By table that has due snapshots, the time by which their files should be gone. */
+    private final Map<Long, Long> deadlines = new ConcurrentHashMap<>();
+
+    private final RateLimiter warnings = RateLimiter.create(1.0 / 60);
+    private volatile long nextEnrolmentMillis;
 
     /**
      * What the collector would delete.
      *
      * @param dueThrough the version of the table by which the due snapshots had expired
      * @param version the one as of which no other snapshot reaches the files
-     * @param directories those in which it may delete
-     * @param isWhole false if there are more files than one look takes
+     * @param isWhole false if there are more files than it has listed
      */
-    public record DryRun(
-            long tableId,
-            long dueThrough,
-            long version,
-            List<String> directories,
-            List<String> files,
-            boolean isWhole) {}
+    public record DryRun(long tableId, long dueThrough, long version, List<String> files, boolean isWhole) {}
 
-    Collector(Ledger ledger, Pipeline pipeline, Warehouse warehouse, Deleter deleter) {
+    /** A table that has its name and is managed, as of one reading of the rows. */
+    record Subject(Changed named, TableState table, Managed managed, Grace grace, CollectorRows rows) {
+        @Nullable
+        String property(String name) {
+            return managed.inherited().get(table.definition(), name);
+        }
+    }
+
+    Collector(Ledger ledger, Pipeline pipeline, PacedStorage storage, Deleter deleter) {
         this.ledger = ledger;
         this.pipeline = pipeline;
-        this.warehouse = warehouse;
+        this.storage = storage;
         this.deleter = deleter;
     }
 
-    /** The tables with a name that have rows of the collector's. A dropped table stays as it is. */
+    /** How long ago the files of one of this node's tables should have been gone, or 0. */
+    public long overdueMillis() {
+        long now = ledger.now();
+        return now - deadlines.values().stream().reduce(now, Math::min);
+    }
+
+    /** The tables to visit: those with the collector's rows and, every few minutes, those that have become managed. */
     List<Changed> tables(Predicate<TableIdentifier> owns) {
         List<Changed> tables = new ArrayList<>();
         Namespaces.forEach(
                 ledger.rows(),
                 namespace ->
                         Names.forEachTable(ledger.rows(), namespace, (name, id) -> tables.add(new Changed(id, name))));
+        tables.removeIf(table -> !owns.test(table.name()));
+        deadlines.keySet().retainAll(tables.stream().map(Changed::tableId).collect(Collectors.toSet()));
         resting.values().removeIf(until -> until <= ledger.now());
-        tables.removeIf(table -> !owns.test(table.name())
-                || resting.containsKey(table.tableId())
-                || ledger.rows().get(Uncollected.flagKey(table.tableId())) == null);
-        return tables;
+        boolean enrols = ledger.now() >= nextEnrolmentMillis;
+        if (enrols) {
+            nextEnrolmentMillis = ledger.now() + LONGEST_PAUSE.toMillis();
+        }
+        return tables.stream()
+                .filter(table -> !resting.containsKey(table.tableId()))
+                .filter(table -> ledger.rows().get(Uncollected.flagKey(table.tableId())) != null
+                        || (enrols
+                                && Managed.in(table.name().namespace(), ledger.rows())
+                                        .collects(table.tableId())))
+                .toList();
     }
 
     void collect(Changed named) {
-        Parallel.await(ledger.sync());
         Transaction basis = new Transaction(ledger.rows());
-        TableState table = tableOf(named, basis);
-        if (table == null) {
-            return;
-        }
-        Grace grace = graceOf(table, named, basis);
-        if (grace == null) {
+        TableState table = current(named, basis);
+        Subject subject = table == null ? null : subjectOf(named, table, basis);
+        if (subject != null) {
+            visit(subject);
+        } else if (table != null) {
+            deadlines.remove(table.id());
             basis.require(table.head().isCurrent(table.id()));
             basis.edit(List.of(Uncollected.abandon(table.id())));
             Parallel.await(ledger.propose(basis.command(null)));
-            return;
-        }
-        CollectorRows rows = new CollectorRows(ledger, table.id());
-        rows.sightExpiries();
-        List<Sighting> due = due(rows, grace);
-        if (due.isEmpty() || !wantsLook(table, due, grace)) {
-            resting.put(
-                    table.id(), ledger.now() + Math.min(grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis()));
-        } else if (deleter.prepare()) {
-            collect(named, rows, due.getLast().version());
         }
     }
 
-    private boolean wantsLook(TableState table, List<Sighting> due, Grace grace) {
-        long longestWait = Math.min(GRACES_PER_WAIT * grace.millis(), LONGEST_WAIT.toMillis());
-        return due.getFirst().atMillis() < ledger.now() - grace.millis() - longestWait
-                || Look.isWorthwhile(table, due.getLast().version(), ledger.rows(), warehouse);
+    private void visit(Subject subject) {
+        if (subject.rows.enrolment() == null) {
+            subject.rows.enrol();
+        }
+        subject.rows.sightExpiries();
+        List<Sighting> due = noteDue(subject);
+        if (!due.isEmpty() && wantsLook(subject, due)) {
+            if (deadlineOf(subject, due.getFirst()) < ledger.now() - NOTABLE_DELAY.toMillis()
+                    && warnings.tryAcquire()) {
+                LOG.warn(
+                        "The expired files of {} are overdue. 'waybill table garbage' shows any obstacle",
+                        MetadataJson.quote(subject.named.name().toString()));
+            }
+            look(subject, due.getLast().version());
+            if (!noteDue(subject).isEmpty()) {
+                return;
+            }
+        } else {
+            long pause = Math.min(subject.grace.millis() / VISITS_PER_GRACE, LONGEST_PAUSE.toMillis());
+            resting.put(subject.table.id(), ledger.now() + pause);
+        }
+        Enrolment enrolment = subject.rows.enrolment();
+        if (enrolment != null && enrolment.listedMillis() < ledger.now() - orphanAge(subject) && deleter.prepare()) {
+            orphans(subject, enrolment).carryOut(() -> directories(subject.named));
+        }
     }
 
-    private void collect(Changed named, CollectorRows rows, long dueThrough) {
-        List<String> inside = directories(named);
+    private List<Sighting> noteDue(Subject subject) {
+        List<Sighting> due = due(subject);
+        deadlines.compute(subject.table.id(), (_, _) -> due.isEmpty() ? null : deadlineOf(subject, due.getFirst()));
+        return due;
+    }
+
+    private long deadlineOf(Subject subject, Sighting due) {
+        return ledger.now() - (dueBefore(subject) - due.atMillis()) + longestWait(subject);
+    }
+
+    private boolean wantsLook(Subject subject, List<Sighting> due) {
+        return deadlineOf(subject, due.getFirst()) <= ledger.now()
+                || Look.isWorthwhile(subject.table, due.getLast().version(), ledger.rows(), storage);
+    }
+
+    private static long longestWait(Subject subject) {
+        return Math.min(GRACES_PER_WAIT * subject.grace.millis(), LONGEST_WAIT.toMillis());
+    }
+
+    private void look(Subject subject, long dueThrough) {
+        List<String> inside = deleter.prepare() ? directories(subject.named) : null;
         if (inside == null) {
             return;
         }
         if (inside.isEmpty()) {
             LOG.info(
                     "The expired files of {} stay, since another table may name them or the catalog cannot read the table",
-                    MetadataJson.quote(named.name().toString()));
-            rows.spare(dueThrough);
+                    MetadataJson.quote(subject.named.name().toString()));
+            subject.rows.spare(dueThrough);
             return;
         }
-        Disposal disposal = new Disposal(warehouse, new DeletionLocks(ledger), () -> directories(named));
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Look look;
         do {
-            look = new Look(rows, warehouse, dueThrough, FILES_PER_LOOK);
-        } while (disposal.carryOut(look) && !look.isWhole() && ledger.now() < deadline);
+            look = new Look(subject.rows, storage, dueThrough, Look.MAX_FILES);
+        } while (look.carryOut(() -> directories(subject.named)) && !look.isWhole() && ledger.now() < deadline);
     }
 
-    /** Lists what a look would delete now, worthwhile or not. Returns null if the table would get none. */
-    public @Nullable DryRun dryRun(TableIdentifier name) {
-        Parallel.await(ledger.sync());
-        Transaction reads = new Transaction(ledger.rows());
-        Long tableId = Names.tableId(reads.get(Names.key(name)));
-        TableState table = tableId == null ? null : pipeline.committed(tableId);
-        Grace grace = table == null ? null : graceOf(table, new Changed(table.id(), name), reads);
-        if (tableId == null || grace == null) {
-            return null;
-        }
-        CollectorRows rows = new CollectorRows(ledger, tableId);
-        List<Sighting> due = due(rows, grace);
-        List<String> directories = due.isEmpty() || !deleter.prepare() ? null : directories(new Changed(tableId, name));
-        if (directories == null) {
+    /** Lists about so many of the files that a look would delete now, worthwhile or not. Null if the table would get none. */
+    public @Nullable DryRun dryRun(TableIdentifier name, int maxFiles) {
+        Subject subject = find(name);
+        List<Sighting> due = subject == null ? List.of() : due(subject);
+        List<String> inside =
+                subject == null || due.isEmpty() || !deleter.prepare() ? null : directories(subject.named);
+        if (subject == null || inside == null) {
             return null;
         }
         long through = due.getLast().version();
-        Look look = new Look(rows, warehouse, through, FILES_PER_LOOK);
-        if (!look.catchUp()) {
-            return null;
-        }
-        return new DryRun(tableId, through, look.version(), directories, look.filesIn(directories), look.isWhole());
-    }
-
-    private List<Sighting> due(CollectorRows rows, Grace grace) {
-        // The horizon leaves an archive with a short retention to the usual grace, which a table may have shortened.
-        long before = Math.min(BackupHolds.horizon(ledger) - grace.millis(), ledger.now() - ledger.restorableMillis());
-        return rows.sightings().stream().filter(it -> it.atMillis() < before).toList();
-    }
-
-    /** The directories in which a table's files may go as of now, or null if the table is to be left as it is. */
-    private @Nullable List<String> directories(Changed named) {
-        Parallel.await(ledger.sync());
-        Transaction reads = new Transaction(ledger.rows());
-        TableState table = tableOf(named, reads);
-        return table != null && graceOf(table, named, reads) != null && CheckRow.isChecked(ledger, table.id())
-                ? deleter.collectableDirectories(table)
+        Look look = new Look(subject.rows, storage, through, maxFiles);
+        return look.catchUp()
+                ? new DryRun(subject.table.id(), through, look.version(), look.filesIn(inside), look.isWhole())
                 : null;
     }
 
-    /** Null if it has lost the name. */
-    private @Nullable TableState tableOf(Changed named, Transaction basis) {
+    /** Null unless a managed table has the name. */
+    @Nullable
+    Subject find(TableIdentifier name) {
+        Parallel.await(ledger.sync());
+        Long tableId = Names.tableId(ledger.rows().get(Names.key(name)));
+        return tableId == null ? null : find(new Changed(tableId, name));
+    }
+
+    Orphans orphans(Subject subject, Enrolment enrolment) {
+        return new Orphans(subject.table, subject.rows, enrolment, storage, orphanAge(subject));
+    }
+
+    private static long orphanAge(Subject subject) {
+        return Orphans.ageOf(subject.property(Orphans.AGE));
+    }
+
+    private List<Sighting> due(Subject subject) {
+        long before = dueBefore(subject);
+        return subject.rows.sightings().stream()
+                .filter(it -> it.atMillis() < before)
+                .toList();
+    }
+
+    private long dueBefore(Subject subject) {
+        return BackupHolds.horizon(ledger) - subject.grace.millis();
+    }
+
+    /** The directories in which a table's files may go as of now, or null if the table is to be left as it is. */
+    @Nullable
+    List<String> directories(Changed named) {
+        Subject subject = find(named);
+        return subject != null && CheckRow.isChecked(ledger, named.tableId())
+                ? deleter.collectableDirectories(
+                        subject.table, Boolean.parseBoolean(subject.property(BESIDE_UNREADABLE)))
+                : null;
+    }
+
+    private @Nullable Subject find(Changed named) {
+        Transaction reads = new Transaction(ledger.rows());
+        TableState table = current(named, reads);
+        return table == null ? null : subjectOf(named, table, reads);
+    }
+
+    /** Null if it has lost the name. A dropped table stays as it is. */
+    private @Nullable TableState current(Changed named, Transaction basis) {
+        Parallel.await(ledger.sync());
         return Objects.equals(Names.tableId(basis.get(Names.key(named.name()))), named.tableId())
                 ? pipeline.committed(named.tableId())
                 : null;
     }
 
-    private @Nullable Grace graceOf(TableState table, Changed named, Transaction basis) {
-        return new Managed(ledger.rows(), Inherited.fixed(basis, named.name().namespace())).grace(table.definition());
+    private @Nullable Subject subjectOf(Changed named, TableState table, Transaction basis) {
+        Managed managed =
+                new Managed(ledger.rows(), Inherited.fixed(basis, named.name().namespace()));
+        Grace grace = managed.grace(table.definition());
+        return grace == null ? null : new Subject(named, table, managed, grace, new CollectorRows(ledger, table.id()));
     }
 }

@@ -15,6 +15,8 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.DeletionLocks;
+import io.waybill.tables.cleanup.Disposal;
+import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.cleanup.Purge;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
@@ -32,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -64,15 +67,17 @@ final class Deleter {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Warehouse warehouse;
+    private final Disposal disposal;
     private final DeletionLocks locks;
     private final Departures departures;
     private long nextLock;
 
-    Deleter(Ledger ledger, Pipeline pipeline, Warehouse warehouse) {
+    Deleter(Ledger ledger, Pipeline pipeline, Warehouse warehouse, PacedStorage storage) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
         this.locks = new DeletionLocks(ledger);
+        this.disposal = new Disposal(storage, locks);
         this.departures = new Departures(ledger, warehouse);
     }
 
@@ -143,19 +148,16 @@ final class Deleter {
                                 Map.entry(file.tableId(), Locations.directoryOf(file.location())),
                                 it -> mayHaveLeftBeforeRestore(it.getKey(), file.tableUuid(), List.of(it.getValue()))))
                 .toList();
-        Stream<String> directories = files.stream().map(file -> Locations.directoryOf(file.location()));
-        locks.during(directories, Lists.transform(unshared, Garbage::location), warehouse, deletions -> {
-            if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
-                return; // A table has just been registered. The next sweep reads it first.
-            }
-            warehouse.parallel().forEach(unshared, file -> {
-                if (isUnshared(file)) {
-                    deletions.delete(file.location());
-                }
-            });
+        Map<String, Garbage> byLocation = new LinkedHashMap<>();
+        unshared.forEach(file -> byLocation.put(file.location(), file));
+        // A table that has just been registered may name any of them. The next sweep reads it first.
+        Disposal.Recheck recheck = () -> Footprint.unknown(ledger.rows(), 0).isEmpty()
+                ? file -> isUnshared(Objects.requireNonNull(byLocation.get(file)))
+                : null;
+        if (!files.isEmpty() && disposal.delete(List.of(List.copyOf(byLocation.keySet())), recheck)) {
             List<Edit> done = Lists.transform(files, file -> new Edit.Delete(file.key()));
             Parallel.await(ledger.propose(new Command(null, List.of(), done)));
-        });
+        }
     }
 
     /** A row of the first release does not say whose file it lists, so the one table that is left may be a copy. */
@@ -219,8 +221,8 @@ final class Deleter {
                 || mayHaveLeftBeforeRestore(
                         table.id(), table.definition().metadata().uuid(), own);
         Supplier<List<String>> unshared =
-                () -> sparesAll ? List.of() : Objects.requireNonNullElse(unsharedDirectories(table), List.of());
-        if (new Purge(warehouse, locks, unshared).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()))) {
+                () -> sparesAll ? List.of() : Objects.requireNonNullElse(unsharedDirectories(table, false), List.of());
+        if (new Purge(disposal, unshared).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()))) {
             return true;
         }
         List<String> spared = new ArrayList<>(own);
@@ -234,11 +236,11 @@ final class Deleter {
 
     /**
      * Where the collector may delete a table's files, which is nowhere if the catalog cannot read all of the table. It is null
-     * while the catalog cannot read another table, which may yet be dropped.
+     * while the catalog cannot read another table, which may yet be dropped, unless the owner has said that it may go on.
      */
     @Nullable
-    List<String> collectableDirectories(TableState table) {
-        List<String> unshared = unsharedDirectories(table);
+    List<String> collectableDirectories(TableState table, boolean besideUnreadable) {
+        List<String> unshared = unsharedDirectories(table, besideUnreadable);
         if (unshared == null) {
             return null;
         }
@@ -249,7 +251,7 @@ final class Deleter {
         return sparesAll ? List.of() : unshared;
     }
 
-    private @Nullable List<String> unsharedDirectories(TableState table) {
+    private @Nullable List<String> unsharedDirectories(TableState table, boolean besideUnreadable) {
         Parallel.await(ledger.sync());
         // This comes first, since a survey enters a table under its directories before it ends the doubt.
         if (!Footprint.unknown(ledger.rows(), 0).isEmpty()) {
@@ -258,7 +260,7 @@ final class Deleter {
         if (hasCopy(table)) {
             return List.of();
         }
-        if (Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
+        if (!besideUnreadable && Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
             return null;
         }
         return table.definition().territory().directories().stream()

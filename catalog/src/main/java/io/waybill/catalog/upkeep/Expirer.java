@@ -44,6 +44,11 @@ public final class Expirer {
         this.pipeline = pipeline;
     }
 
+    long waitingRetentions() {
+        waiting.cleanUp();
+        return waiting.estimatedSize();
+    }
+
     /** Visits the tables that a namespace or the catalog tells to expire, which need no commit to become due. */
     void forEachInheritor(Consumer<Changed> visitor) {
         Namespaces.forEach(ledger.rows(), namespace -> {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
@@ -17,6 +18,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
@@ -28,6 +30,7 @@ import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -49,6 +52,14 @@ public final class Janitor {
 
     private static final int TABLES_AT_ONCE = 4;
     private static final int SEARCHES_AT_ONCE = 16;
+    /** The largest look holds about 100 MB. */
+    private static final int LOOKS_AT_ONCE = 8;
+
+    private static final int GARBAGE_PER_BATCH = 2000;
+    private static final int STEADY_GARBAGE = 500;
+    /** A batch has the commits that are in flight in its directories built again, so a steady flow of garbage is left to gather. */
+    private static final Duration GARBAGE_PAUSE = Duration.ofMinutes(5);
+
     private static final int MAX_GARBAGE_PER_SWEEP = 200_000;
     private static final int ROWS_PER_COMMAND = 64;
     private static final int TABLES_PER_COMMAND = 256;
@@ -65,16 +76,39 @@ public final class Janitor {
     private final Collector collector;
     private final TableChecks checks;
     private final Platform platform;
+    private final PacedStorage storage;
+    private final CollectionReport report;
+    private volatile long nextGarbageMillis;
 
-    public Janitor(Ledger ledger, Pipeline pipeline, Warehouse warehouse, TableChecks checks, Platform platform) {
+    public Janitor(
+            Ledger ledger,
+            Pipeline pipeline,
+            Warehouse warehouse,
+            TableChecks checks,
+            Platform platform,
+            int requestsPerSecond) {
         this.platform = platform;
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
         this.checks = checks;
-        this.deleter = new Deleter(ledger, pipeline, warehouse);
-        this.collector = new Collector(ledger, pipeline, warehouse, deleter);
+        this.storage = new PacedStorage(warehouse, new RequestBudget(platform, requestsPerSecond)::spend);
+        this.deleter = new Deleter(ledger, pipeline, warehouse, storage);
+        this.collector = new Collector(ledger, pipeline, storage, deleter);
+        this.report = new CollectionReport(ledger, pipeline, collector);
+    }
+
+    /** What this node has done since it started, and what its tables are waiting for. */
+    public record Stats(long deletedFiles, long requests, long overdueMillis, long waitingRetentions) {}
+
+    public Stats stats() {
+        return new Stats(
+                storage.deletedFiles(), storage.requests(), collector.overdueMillis(), expirer.waitingRetentions());
+    }
+
+    public CollectionReport report() {
+        return report;
     }
 
     public Collector collector() {
@@ -91,12 +125,17 @@ public final class Janitor {
         if (chore != Chore.UPKEEP && !ledger.mayDeleteFiles()) {
             return;
         }
+        // A commit on a node of an earlier release would not heed this release's deletion locks.
+        if (chore != Chore.UPKEEP && chore != Chore.CHECKS && ClusterFormat.inForce(ledger.rows()) < 2) {
+            return;
+        }
         switch (chore) {
             case UPKEEP -> tendTables(owns);
             case DROPS -> attempt(() -> eraseDropped(owns));
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
-            case COLLECTION -> run(collector.tables(owns), collector::collect);
+            case COLLECTION ->
+                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, table -> attempt(() -> collector.collect(table)));
         }
     }
 
@@ -105,12 +144,17 @@ public final class Janitor {
      * searches that requests wait for.
      */
     private void checkTables(Predicate<TableIdentifier> owns) {
-        Queue<Changed> tables = new ConcurrentLinkedQueue<>(checks.unchecked());
-        warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), SEARCHES_AT_ONCE), tables), rest -> {
+        drain(checks.unchecked(), SEARCHES_AT_ONCE, owns, checks::checkInBackground);
+    }
+
+    /** Works on a few tables at once, so that a slow one holds up no other. */
+    private void drain(List<Changed> all, int atOnce, Predicate<TableIdentifier> owns, Consumer<Changed> job) {
+        Queue<Changed> tables = new ConcurrentLinkedQueue<>(all);
+        warehouse.parallel().forEach(Collections.nCopies(Math.min(tables.size(), atOnce), tables), rest -> {
             for (Changed table; (table = rest.poll()) != null; ) {
                 if (owns.test(table.name())) {
                     platform.giveWay();
-                    checks.checkInBackground(table);
+                    job.accept(table);
                 }
             }
         });
@@ -157,12 +201,15 @@ public final class Janitor {
         }
     }
 
-    /** One job has all of a directory's files, since two that locked it at once would leave it locked for long. */
+    /** One job has all of a directory's files, since two that locked it at once would get in each other's way. */
     private void collectGarbage(Predicate<TableIdentifier> owns) {
         if (owns.test(LOCKS)) {
             deleter.forgetOldLocks();
             // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
             var _ = deleter.prepare();
+        }
+        if (ledger.now() < nextGarbageMillis) {
+            return;
         }
         List<Garbage> due = new ArrayList<>();
         // A file falls due an hour or more after it became unused, which covers a change that was still on its way.
@@ -174,11 +221,15 @@ public final class Janitor {
         });
         if (!due.isEmpty() && deleter.prepare()) {
             Map<Integer, List<Garbage>> jobs = due.stream()
+                    .sorted(Comparator.comparing(Garbage::location))
                     .collect(groupingBy(file -> Math.floorMod(directoryOf(file).hashCode(), TABLES_AT_ONCE)));
             run(
                     List.copyOf(jobs.values()),
-                    files -> Lists.partition(files, ROWS_PER_COMMAND)
+                    files -> Lists.partition(files, GARBAGE_PER_BATCH)
                             .forEach(some -> attempt(() -> deleter.delete(some))));
+            if (due.size() >= STEADY_GARBAGE && due.size() < MAX_GARBAGE_PER_SWEEP) {
+                nextGarbageMillis = ledger.now() + GARBAGE_PAUSE.toMillis();
+            }
         }
     }
 

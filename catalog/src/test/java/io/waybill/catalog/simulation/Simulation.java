@@ -131,9 +131,7 @@ final class Simulation {
     }
 
     private void setUp(Client client) {
-        if (hasManagedTables() || world.hasWindows) {
-            operator.raiseFormat().join();
-        }
+        operator.raiseFormat().join();
         String body = "{\"namespace\":[\"" + World.NAMESPACE + "\"]}";
         cluster.send(Requests.of(Operation.CREATE_NAMESPACE, "", body, Requests.anonymous("set-up")), _ -> {})
                 .join();

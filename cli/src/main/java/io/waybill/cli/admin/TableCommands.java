@@ -7,8 +7,11 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.cli.Arguments;
 import io.waybill.cli.NodeClient;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -125,6 +128,30 @@ public final class TableCommands {
                 .map(count -> " With %s: %s.".formatted(count.getKey(), count.getValue()))
                 .collect(joining("", "Tables: " + health.path("tables") + ".", ""));
         remote.summary(health, totals, rows, "table", "finding", "score", "detail", "remedy");
+    }
+
+    @Command(description = "List the files that the catalog would delete from a managed table now. It deletes nothing.")
+    void garbage(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Option(names = "--orphans", description = "Also list storage, for files that no commit has named.")
+                    boolean orphans) {
+        JsonNode report = remote.client().get(Names.tablePath(table) + "/collection?orphans=" + orphans);
+        List<String> lines = new ArrayList<>();
+        Stream.of("files", "orphans").forEach(kind -> report.path(kind).forEach(file -> lines.add(file.asText())));
+        lines.add(
+                !report.path("managed").asBoolean()
+                        ? table + " is not managed."
+                        : report.has("obstacle")
+                                ? report.get("obstacle").asText() + "."
+                                : "Files that are due: %d%s."
+                                        .formatted(
+                                                lines.size(),
+                                                report.path("complete").asBoolean() ? "" : " and more"));
+        if (report.path("retention-waits").asBoolean()) {
+            lines.add("Its retention waits, since an expiry would stop a stock Flink sink's upserts.");
+        }
+        remote.report(report, String.join("\n", lines));
     }
 
     @Command(description = "Bring back a table that was dropped in the last 24 hours.")

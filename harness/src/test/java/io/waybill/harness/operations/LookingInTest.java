@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.Lake;
+import io.waybill.cli.Await;
 import io.waybill.cli.LocalCluster;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
@@ -198,6 +199,23 @@ class LookingInTest {
         operator.run("table", "accept", "depot.kegs").output();
 
         assertThat(snapshotOf("kegs")).isEqualTo(table.currentSnapshot().snapshotId());
+    }
+
+    @Test
+    void theDryRunSaysWhetherATableIsManagedAndWhatIsDue() throws Exception {
+        commitTwiceAndConflict("crates_to_tidy");
+        assertThat(operator.run("table", "garbage", "depot.crates_to_tidy").output())
+                .contains("is not managed");
+        operator.run("properties", "--table", "depot.crates_to_tidy", "waybill.managed=true")
+                .output();
+
+        // A new cluster takes a moment to agree on its format.
+        assertThat(Await.until(
+                        Duration.ofMinutes(2),
+                        () -> operator.run("table", "garbage", "depot.crates_to_tidy", "--orphans")
+                                .output()
+                                .contains("Files that are due: 0.")))
+                .isTrue();
     }
 
     @Test

@@ -72,6 +72,7 @@ public final class IcebergApi {
             route("POST " + TABLE + "/unregister", Operation.UNREGISTER_TABLE),
             route("POST " + TABLE + "/undrop", Operation.UNDROP_TABLE),
             route("POST " + TABLE + "/accept", Operation.ACCEPT_TABLE),
+            route("GET " + TABLE + "/collection", Operation.SHOW_COLLECTION),
             Route.instant("POST " + TABLE + "/metrics", Access.READER, _ -> Reply.noContent()),
             route("POST /v1/tables/load", Operation.LOAD_TABLES),
             route("POST /v1/tables/rename", Operation.RENAME_TABLE),

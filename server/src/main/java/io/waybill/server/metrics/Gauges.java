@@ -74,6 +74,26 @@ public record Gauges(
         FunctionCounter.builder("waybill.invariants.broken", catalog, _ -> Invariant.brokenCount())
                 .description("Changes that the catalog stopped because it found a bug of its own")
                 .register(to);
+        FunctionCounter.builder(
+                        "waybill.collector.deleted.files",
+                        catalog,
+                        it -> it.upkeep().deletedFiles())
+                .description("Files that this node has deleted, for managed tables, purges and old versions")
+                .register(to);
+        FunctionCounter.builder(
+                        "waybill.collector.requests", catalog, it -> it.upkeep().requests())
+                .description("Requests to storage that this took")
+                .register(to);
+        add(
+                to,
+                "collector.overdue.seconds",
+                "How long ago the expired files of one of this node's tables should have been gone",
+                () -> catalog.upkeep().overdueMillis() / 1000);
+        add(
+                to,
+                "retention.waiting.tables",
+                "This node's managed tables whose retention waits for a sink",
+                () -> catalog.upkeep().waitingRetentions());
         storage.bindTo(to);
         new JvmMemoryMetrics().bindTo(to);
         new ProcessorMetrics().bindTo(to);

@@ -77,6 +77,7 @@ final class Needs {
                     DROP_TABLE,
                     UNDROP_TABLE,
                     ACCEPT_TABLE,
+                    SHOW_COLLECTION,
                     UNREGISTER_TABLE,
                     DROP_VIEW -> List.of(need(ADMIN, path));
             case RENAME_TABLE, RENAME_VIEW ->

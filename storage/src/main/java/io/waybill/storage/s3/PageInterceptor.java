@@ -22,6 +22,7 @@ import software.amazon.awssdk.http.SdkHttpResponse;
 public final class PageInterceptor implements ExecutionInterceptor {
     private static final Set<String> READS = Set.of("GetObject", "HeadObject");
     private static final Set<String> WRITES = Set.of("PutObject", "UploadPart");
+    private static final Set<String> DELETIONS = Set.of("DeleteObject", "DeleteObjects");
     private static final ExecutionAttribute<Boolean> ON_ITS_WAY = new ExecutionAttribute<>("WaybillOnItsWay");
     private static final ExecutionAttribute<Boolean> ALL_DENIED = new ExecutionAttribute<>("WaybillAllDenied");
 
@@ -32,7 +33,7 @@ public final class PageInterceptor implements ExecutionInterceptor {
             throw NonRetryableException.create("Storage did not answer a deletion");
         }
         attributes.putAttribute(
-                ON_ITS_WAY, "DeleteObject".equals(attributes.getAttribute(SdkExecutionAttribute.OPERATION_NAME)));
+                ON_ITS_WAY, DELETIONS.contains(attributes.getAttribute(SdkExecutionAttribute.OPERATION_NAME)));
     }
 
     @Override

@@ -33,6 +33,38 @@ public record CollectorRows(Ledger ledger, long tableId) {
      */
     public record Sighting(long version, long atMillis) {}
 
+    /**
+     * Says since when the table has had the collector's rows without a break. Every snapshot that has left it since then has
+     * had a row.
+     *
+     * @param listedMillis when the last search for {@link Orphans} that ran to its end began
+     */
+    public record Enrolment(long sinceMillis, long listedMillis) {}
+
+    public @Nullable Enrolment enrolment() {
+        byte[] row = ledger.rows().get(enrolmentKey());
+        Unpacker in = row == null ? null : new Unpacker(row);
+        return in == null ? null : new Enrolment(in.fixed(), in.fixed());
+    }
+
+    public void enrol() {
+        Parallel.await(ledger.propose(new Command(
+                null,
+                List.of(
+                        new Condition.StartsWith(RowKind.HEAD.of(tableId).pack(), new byte[0]),
+                        new Condition.Absent(enrolmentKey())),
+                List.of(
+                        new Edit.Put(Uncollected.flagKey(tableId), new byte[0]),
+                        put(new Enrolment(ledger.now(), ledger.now()))))));
+    }
+
+    void listed(Enrolment before, long atMillis) {
+        Condition isUnbroken = new Condition.StartsWith(
+                enrolmentKey(), new Packer().fixed(before.sinceMillis).pack());
+        Parallel.await(ledger.propose(
+                new Command(null, List.of(isUnbroken), List.of(put(new Enrolment(before.sinceMillis, atMillis))))));
+    }
+
     /** Dates the expiries that have no sighting yet. */
     public void sightExpiries() {
         Head head = Head.read(ledger.rows(), tableId);
@@ -111,6 +143,19 @@ public record CollectorRows(Ledger ledger, long tableId) {
         for (List<Edit> some : Lists.partition(edits, ROWS_PER_COMMAND)) {
             Parallel.await(ledger.propose(new Command(null, List.of(inUse), some)));
         }
+    }
+
+    private Edit put(Enrolment enrolment) {
+        return new Edit.Put(
+                enrolmentKey(),
+                new Packer()
+                        .fixed(enrolment.sinceMillis)
+                        .fixed(enrolment.listedMillis)
+                        .pack());
+    }
+
+    private byte[] enrolmentKey() {
+        return RowKind.COLLECTOR.of(tableId).tag('m').pack();
     }
 
     private byte[] sightingKey(long version) {

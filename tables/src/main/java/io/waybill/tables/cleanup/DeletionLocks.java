@@ -15,130 +15,158 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
-import io.waybill.tables.files.StorageException;
-import io.waybill.tables.files.Warehouse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Keeps a deletion apart from a change that brings in the same path. A path is locked through the log before the deleter
- * looks for tables that name it, and the lock is a condition of each such change. So the change either lands in time to
- * be seen, or meets the lock. A register brings in too many files for that, and rests on the locks of their directories.
+ * Keeps a deletion apart from a change that brings in the same path. A {@link LockedBatch} enters the row of each of its files'
+ * {@link Area}s through the log, before its deleter asks again who names them, and those rows are conditions of each such
+ * change. So the change either lands in time to be seen, or is built on the lock. It is then refused if it names a file of a
+ * batch that had not ended when it began. Of earlier batches, storage has told it.
  *
- * <p>A lock holds the time until which its path may be deleted. If its deleter outlives that, or gets no answer,
- * the files are among the {@link UnfinishedDeletions}.
+ * <p>If a deletion gets no answer, or its deleter outlives the lease, its file is among the {@link UnfinishedDeletions}, and
+ * gets a {@link PathLock} no later than its batch ends or is forgotten.
+ *
+ * <p>Releases up to 6335daf know only the locks of single paths, so no batch may be locked before cluster format 2.
  */
 public record DeletionLocks(Ledger ledger) {
-    private static final long TIME_TO_START_MILLIS = Duration.ofMinutes(5).toMillis();
-    /** What is left of it after the last start is for that deletion to reach storage. */
+    /** Deletions start only early in the lease. The rest of it is for the last of them to reach storage. */
     private static final long LEASE_MILLIS = Duration.ofMinutes(30).toMillis();
+    /** How long a batch is remembered after its end. */
+    private static final long REMEMBERED_MILLIS = Duration.ofMinutes(15).toMillis();
+    /** A change that began less long ago can have missed no batch that is forgotten. */
+    private static final long LONGEST_CHANGE_MILLIS = Duration.ofMinutes(10).toMillis();
     /** A commit that found the file before it went can land for as long as its key is accepted. */
     private static final long KEPT_MILLIS = Ledger.KEY_LIFETIME.plusHours(1).toMillis();
 
     private static final long PAUSE_MILLIS = Duration.ofMinutes(10).toMillis();
     private static final int MAX_TRIES = 5;
-    private static final int TRIES_PER_FILE = 3;
     private static final int LOCKS_PER_SCAN = 50_000;
     private static final int LOCKS_PER_COMMAND = 1000;
     private static final Pattern VECTOR_OFFSET = Pattern.compile("#\\d+$");
 
-    /** @param untilMillis 0 if the path has no lock */
-    private record Lock(long path, long untilMillis) {
-        Condition isUnchanged() {
-            return untilMillis == 0 ? new Condition.Absent(key(path)) : new Condition.StartsWith(key(path), row());
-        }
-
-        Edit edit() {
-            return untilMillis == 0 ? new Edit.Delete(key(path)) : new Edit.Put(key(path), row());
-        }
-
-        private byte[] row() {
-            return new Packer().fixed(untilMillis).pack();
-        }
-    }
-
     /**
      * Gives a change its conditions, and fails it if one of its files may have gone since it looked.
      *
+     * @param paths files, and directories with a closing slash, which stand for all the files in them
      * @param beganMillis the ledger's time before the change first asked storage for anything
+     * @param besideOldNodes whether a node of a release up to 6335daf may be deleting
      */
-    public void admit(Collection<String> paths, long beganMillis, Consumer<Condition> conditions) {
+    public void admit(
+            Collection<String> paths, long beganMillis, boolean besideOldNodes, Consumer<Condition> conditions) {
         Supplier<UnfinishedDeletions> unfinished = Suppliers.memoize(this::unfinished);
+        Map<Long, List<LockedBatch>> byArea = new HashMap<>();
+        Map<String, List<LockedBatch>> byDirectory = new HashMap<>();
         for (String path : paths) {
-            Lock lock = read(hash(path));
-            if (lock.untilMillis >= beganMillis) {
-                throw new UnavailableException(
-                        "The catalog is deleting at " + path + ", or has just done so. Try again");
+            long hash = hash(path);
+            List<LockedBatch> batches = byDirectory.computeIfAbsent(
+                    Locations.directoryOf(path),
+                    directory -> byArea.computeIfAbsent(
+                            Area.hashOf(directory), area -> batchesSince(area, path, beganMillis, conditions)));
+            for (LockedBatch batch : batches) {
+                boolean isRecent = batch.untilMillis() >= beganMillis;
+                if (path.endsWith("/") ? isRecent : batch.mayHave(hash, ledger.rows())) {
+                    throw isRecent ? beingDeleted(path) : UnfinishedDeletions.refusalOf(path);
+                }
             }
-            if (lock.untilMillis != 0) {
+            // This is read after the batches, since one that ends or is forgotten meanwhile leaves its doubts here.
+            PathLock lock = PathLock.read(ledger.rows(), hash);
+            if (lock.untilMillis() >= beganMillis) {
+                throw beingDeleted(path);
+            }
+            if (lock.untilMillis() != 0) {
                 unfinished.get().refuse(path);
             }
-            conditions.accept(lock.isUnchanged());
+            if (lock.untilMillis() != 0 || besideOldNodes) {
+                conditions.accept(lock.isUnchanged());
+            }
         }
+    }
+
+    private List<LockedBatch> batchesSince(
+            long areaHash, String path, long beganMillis, Consumer<Condition> conditions) {
+        Area area = Area.read(ledger.rows(), areaHash);
+        conditions.accept(area.isUnchanged());
+        List<LockedBatch> batches = area.batches(ledger.rows());
+        if (area.changedMillis() != 0 && beganMillis < ledger.now() - LONGEST_CHANGE_MILLIS) {
+            throw beingDeleted(path);
+        }
+        return batches.stream()
+                .filter(batch -> batch.isOpen() || batch.untilMillis() >= beganMillis)
+                .toList();
+    }
+
+    private static UnavailableException beingDeleted(String path) {
+        return new UnavailableException("The catalog is deleting at " + path + ", or has just done so. Try again");
     }
 
     /** If a deletion in a directory has got in the way of a change, asks that the next wait until it has been tried again. */
     public void askForPause(String directory, long beganMillis) {
-        long path = hash(directory);
-        if (read(path).untilMillis >= beganMillis) {
+        try {
+            admit(List.of(directory), beganMillis, false, _ -> {});
+        } catch (UnavailableException _) {
             long until = ledger.now() + PAUSE_MILLIS + 2 * (ledger.now() - beganMillis);
-            var _ = replace(
+            var _ = propose(
                     List.of(),
-                    List.of(),
-                    List.of(new Edit.Note(key(path), new Packer().fixed(until).pack())));
+                    List.of(new Edit.Note(
+                            PathLock.key(hash(directory)),
+                            new Packer().fixed(until).pack())));
         }
     }
 
     public boolean isPaused(String directory) {
-        byte[] note = ledger.rows().note(key(hash(directory)));
+        byte[] note = ledger.rows().note(PathLock.key(hash(directory)));
         return note != null && new Unpacker(note).fixed() > ledger.now();
     }
 
-    /** A batch that is missing here, since its locks have yet to run out, is covered by those. */
+    /** A batch that is missing here, since its lease has yet to run out, is covered by its lock. */
     public UnfinishedDeletions unfinished() {
         return new UnfinishedDeletions(ledger.rows(), ledger.now());
     }
 
     /**
-     * Locks some paths, and runs work that may delete there. A deletion that fails may still be on its way, so the locks
-     * of its file and its directory then last a whole lease more.
+     * Locks some files, and runs work that may delete them.
      *
-     * @param files all that it may delete. Each, or its directory, is among the paths
+     * @param neighbours further paths, whose areas no register may enter meanwhile
      * @param work must ask again which tables name the files, delete only through its argument, and leave nothing running
      */
-    public void during(Stream<String> paths, List<String> files, Warehouse warehouse, Consumer<Deletions> work) {
-        List<Long> hashes = paths.map(DeletionLocks::hash).distinct().toList();
-        if (hashes.isEmpty()) {
-            return;
-        }
+    void during(List<String> files, Collection<String> neighbours, PacedStorage storage, Consumer<Deletions> work) {
+        List<Long> areas = Stream.concat(files.stream(), neighbours.stream())
+                .map(Locations::directoryOf)
+                .distinct()
+                .map(Area::hashOf)
+                .distinct()
+                .toList();
         for (int tries = 0; tries < MAX_TRIES; tries++) {
             long start = currentMillis();
-            List<Lock> before = hashes.stream().map(this::read).toList();
-            // Always a new value, so that of two deleters neither ends the other's lock.
-            List<Lock> held = moved(before, until -> Math.max(start + LEASE_MILLIS, until + 1));
-            Lock first = held.getFirst();
-            Edit.Put running = UnfinishedDeletions.row(start + LEASE_MILLIS, first.path ^ first.untilMillis, files);
-            if (replace(before, held, List.of(running))) {
-                Batch batch = new Batch(start, Set.copyOf(hashes), warehouse);
+            LockedBatch batch =
+                    new LockedBatch(hash(start + " " + tries + " " + files.getFirst()), start + LEASE_MILLIS, true);
+            Edit.Put running = UnfinishedDeletions.row(batch.untilMillis(), batch.id(), files);
+            List<Condition> conditions = Lists.newArrayList(batch.isNew());
+            List<Edit> edits = new ArrayList<>(batch.creation(files));
+            edits.add(running);
+            for (long hash : areas) {
+                Area area = Area.read(ledger.rows(), hash);
+                conditions.add(area.isUnchanged());
+                edits.add(area.adding(batch, start, ledger.rows()));
+            }
+            if (propose(conditions, edits)) {
+                Deletions deletions = new Deletions(ledger, storage, start);
                 try {
                     // A restore to the archive's end must not bring back a table that names these files.
                     Parallel.await(ledger.archived());
-                    work.accept(batch);
+                    work.accept(deletions);
                 } finally {
-                    release(before, held, batch.inDoubt(), batch.outcome(running));
+                    release(batch, files, deletions, new Edit.Delete(running.key()));
                 }
                 return;
             }
@@ -146,153 +174,95 @@ public record DeletionLocks(Ledger ledger) {
         throw new UnavailableException("Another node is deleting in the same place");
     }
 
-    private void release(List<Lock> before, List<Lock> held, Set<Long> inDoubt, List<Edit> over) {
-        long end = currentMillis();
-        // The last try of one that failed may have been sent long after the batch began.
-        List<Lock> after = before.stream()
-                .map(lock -> new Lock(
-                        lock.path, Math.max(lock.untilMillis, inDoubt.contains(lock.path) ? end + LEASE_MILLIS : end)))
-                .toList();
-        if (!replace(held, after, over)) {
-            var _ = replace(List.of(), List.of(), over);
-        }
-    }
-
-    /** Removes some of the locks that no commit can need any more. Returns where the next call goes on, 0 at first. */
-    public long forgetOld(long from) {
-        long longAgo = ledger.now() - KEPT_MILLIS;
-        List<Lock> seen = new ArrayList<>();
-        ledger.rows().scan(key(from), prefix().packEnd(), (key, row) -> {
-            seen.add(new Lock(ByteBuffer.wrap(key).getLong(1), new Unpacker(row).fixed()));
-            return seen.size() < LOCKS_PER_SCAN;
-        });
-        UnfinishedDeletions unfinished = unfinished();
-        List<Lock> old = seen.stream()
-                .filter(lock -> lock.untilMillis < longAgo && !unfinished.contains(lock.path))
-                .toList();
-        for (List<Lock> some : Lists.partition(old, LOCKS_PER_COMMAND)) {
-            var _ = replace(some, moved(some, _ -> 0), List.of());
-        }
-        return seen.size() < LOCKS_PER_SCAN ? 0 : seen.getLast().path;
-    }
-
-    /** The way to storage for work that holds locks. */
-    public interface Deletions {
-        void delete(String file);
-
-        /** In any order, with as few requests as storage allows. */
-        void deleteAll(List<String> files);
-    }
-
-    /** The deletions under one set of locks. */
-    private final class Batch implements Deletions {
-        private final long startMillis;
-        private final Set<Long> locked;
-        private final Warehouse warehouse;
-        private final Set<String> failed = ConcurrentHashMap.newKeySet();
-        private final Queue<Edit> edits = new ConcurrentLinkedQueue<>();
-
-        Batch(long startMillis, Set<Long> locked, Warehouse warehouse) {
-            this.startMillis = startMillis;
-            this.locked = locked;
-            this.warehouse = warehouse;
-        }
-
-        /** It tries again itself, since a FileIO that did so would hide that the first try is still on its way. */
-        @Override
-        public void delete(String file) {
-            byte[] unanswered = UnfinishedDeletions.unansweredKey(hash(file));
-            for (int tries = 1; !tryToDelete(file, tries == TRIES_PER_FILE); tries++) {
-                if (locked.contains(hash(file))) {
-                    edits.add(new Edit.Put(unanswered, new byte[0]));
-                }
+    /** A deletion that has failed may still be on its way, so its file and its directory stay locked for another lease. */
+    private void release(LockedBatch batch, List<String> files, Deletions deletions, Edit notRunning) {
+        for (int tries = 0; tries < MAX_TRIES; tries++) {
+            long end = currentMillis();
+            List<Condition> conditions = new ArrayList<>();
+            List<Edit> edits = new ArrayList<>(deletions.outcome());
+            edits.add(notRunning);
+            Map<Long, Long> lockedUntil = new HashMap<>();
+            if (batch.isUnchanged().holds(ledger.rows())) {
+                conditions.add(batch.isUnchanged());
+                edits.add(batch.endingAt(end));
+            } else {
+                withDirectories(files).forEach(path -> lockedUntil.put(path, end));
             }
-            // One without a lock of its own is the catalog's, and nobody writes its name again.
-            if (!locked.contains(hash(file)) && ledger.rows().get(unanswered) != null) {
-                edits.add(new Edit.Delete(unanswered));
-            }
-        }
-
-        @Override
-        public void deleteAll(List<String> files) {
-            if (files.size() <= 2 || !warehouse.deletesInBulk()) {
-                warehouse.parallel().forEach(files, this::delete);
+            withDirectories(deletions.failed()).forEach(path -> lockedUntil.put(path, end + LEASE_MILLIS));
+            deletions.unanswered().forEach(file -> lockedUntil.putIfAbsent(hash(file), end));
+            lockedUntil.forEach((path, until) -> extend(path, until, conditions, edits));
+            if (propose(conditions, edits)) {
                 return;
             }
-            // A bulk deletion does not say why it failed. One file goes alone, so that a denial puts no others in
-            // doubt.
-            delete(files.getFirst());
-            List<String> rest = files.subList(1, files.size());
-            requireTimeToStart();
-            failed.addAll(rest);
-            warehouse.deleteInBulk(rest);
-            rest.forEach(failed::remove);
-        }
-
-        private void requireTimeToStart() {
-            if (currentMillis() > startMillis + TIME_TO_START_MILLIS) {
-                throw new UnavailableException("Deleting a batch of files has taken too long");
-            }
-        }
-
-        private boolean tryToDelete(String file, boolean isLastTry) {
-            requireTimeToStart();
-            boolean noneIsOnItsWay = failed.add(file);
-            try {
-                warehouse.delete(file);
-            } catch (StorageException e) {
-                if (noneIsOnItsWay && e.wasDenied()) {
-                    failed.remove(file);
-                    throw e;
-                }
-                if (isLastTry) {
-                    throw e;
-                }
-                return false;
-            }
-            failed.remove(file);
-            return true;
-        }
-
-        /** What takes the place of the batch's row. */
-        List<Edit> outcome(Edit.Put running) {
-            List<Edit> all = new ArrayList<>(edits);
-            failed.forEach(file -> all.add(new Edit.Put(UnfinishedDeletions.unansweredKey(hash(file)), new byte[0])));
-            all.add(new Edit.Delete(running.key()));
-            return all;
-        }
-
-        /** The paths of those that may yet reach storage. */
-        Set<Long> inDoubt() {
-            return failed.stream()
-                    .flatMap(file -> Stream.of(file, Locations.directoryOf(file)))
-                    .map(DeletionLocks::hash)
-                    .collect(Collectors.toSet());
         }
     }
 
-    private static List<Lock> moved(List<Lock> locks, LongUnaryOperator until) {
-        return locks.stream()
-                .map(lock -> new Lock(lock.path, until.applyAsLong(lock.untilMillis)))
+    /** Removes some of the locks that no change can need any more. Returns where the next call goes on, 0 at first. */
+    public long forgetOld(long from) {
+        record Row(byte[] key, long hash, long millis) {
+            boolean isBatch() {
+                return key.length > 1 + Long.BYTES && key[1 + Long.BYTES] == LockedBatch.KIND;
+            }
+        }
+        List<Row> seen = new ArrayList<>();
+        ledger.rows().scan(PathLock.key(from), PathLock.prefix().packEnd(), (key, row) -> {
+            seen.add(new Row(key, ByteBuffer.wrap(key).getLong(1), new Unpacker(row).fixed()));
+            return seen.size() < LOCKS_PER_SCAN;
+        });
+        long now = ledger.now();
+        seen.stream().filter(Row::isBatch).forEach(row -> forgetIfOld(row.hash, now));
+        UnfinishedDeletions unfinished = unfinished();
+        List<Row> old = seen.stream()
+                .filter(row -> !row.isBatch() && row.millis < now - KEPT_MILLIS)
+                .filter(row -> !hasBatches(row.hash) && !unfinished.contains(row.hash))
                 .toList();
+        for (List<Row> some : Lists.partition(old, LOCKS_PER_COMMAND)) {
+            var _ = propose(
+                    some.stream()
+                            .map(row -> PathLock.hasTime(row.key, row.millis))
+                            .toList(),
+                    some.stream().<Edit>map(row -> new Edit.Delete(row.key)).toList());
+        }
+        return seen.size() < LOCKS_PER_SCAN ? 0 : seen.getLast().hash;
     }
 
-    private boolean replace(List<Lock> from, List<Lock> to, List<Edit> others) {
-        Command command = new Command(
-                null,
-                from.stream().map(Lock::isUnchanged).toList(),
-                Stream.concat(to.stream().map(Lock::edit), others.stream()).toList());
-        return Parallel.await(ledger.propose(command)) instanceof Verdict.Applied;
+    /** An area's row must outlast its batches, however late those are forgotten, since changes find them only there. */
+    private boolean hasBatches(long area) {
+        return !Area.read(ledger.rows(), area).batches(ledger.rows()).isEmpty();
+    }
+
+    /** One that was never released leaves a lock on each of its files, which sends changes to the unfinished deletions. */
+    private void forgetIfOld(long batchId, long nowMillis) {
+        LockedBatch batch = LockedBatch.read(ledger.rows(), batchId);
+        if (batch != null && batch.untilMillis() < nowMillis - REMEMBERED_MILLIS) {
+            List<Condition> conditions = Lists.newArrayList(batch.isUnchanged());
+            List<Edit> edits = new ArrayList<>(batch.removal());
+            if (batch.isOpen()) {
+                batch.files(ledger.rows()).forEach(file -> extend(file, batch.untilMillis(), conditions, edits));
+            }
+            var _ = propose(conditions, edits);
+        }
+    }
+
+    private void extend(long path, long untilMillis, List<Condition> conditions, List<Edit> edits) {
+        PathLock lock = PathLock.read(ledger.rows(), path);
+        conditions.add(lock.isUnchanged());
+        edits.add(lock.extendedTo(untilMillis));
+    }
+
+    private static Stream<Long> withDirectories(Collection<String> files) {
+        return files.stream()
+                .flatMap(file -> Stream.of(file, Locations.directoryOf(file)))
+                .map(DeletionLocks::hash);
+    }
+
+    private boolean propose(List<Condition> conditions, List<Edit> edits) {
+        return Parallel.await(ledger.propose(new Command(null, conditions, edits))) instanceof Verdict.Applied;
     }
 
     private long currentMillis() {
         Parallel.await(ledger.sync());
         return ledger.now();
-    }
-
-    private Lock read(long path) {
-        byte[] row = ledger.rows().get(key(path));
-        return new Lock(path, row == null ? 0 : new Unpacker(row).fixed());
     }
 
     /** A commit names a deletion vector by its file and its offset there. */
@@ -301,13 +271,5 @@ public record DeletionLocks(Ledger ledger) {
         return Hashing.murmur3_128()
                 .hashString(Locations.canonical(file), UTF_8)
                 .asLong();
-    }
-
-    private static byte[] key(long path) {
-        return prefix().fixed(path).pack();
-    }
-
-    private static Packer prefix() {
-        return new Packer().tag('D');
     }
 }

@@ -2,11 +2,11 @@ package io.waybill.tables.cleanup;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.AbstractIterator;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
-import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -34,10 +34,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Files are compared by {@linkplain DeletionLocks#hash the hashes of their paths}, so it is the hashes that add up.
  */
 public final class Differences {
-    private static final int LINKS_AT_ONCE = 32;
+    private static final int FIRST_LINKS = 8;
+    /** A batch waits for storage a few times in a row, so fewer would not keep up with a hot table. */
+    private static final int MOST_LINKS = 256;
+    /** About how many a batch's lists may name together. */
+    private static final int MANIFESTS_AT_ONCE = 30_000;
 
-    private final Warehouse warehouse;
+    private final PacedStorage storage;
+    private final Parallel parallel;
     private final boolean skipsUnreadable;
+    private int linksAtOnce = FIRST_LINKS;
 
     /** @param heir null if the snapshot stands for all that it reaches */
     public record Link(Root snapshot, @Nullable Root heir) {}
@@ -54,19 +60,20 @@ public final class Differences {
         void visit(Link link, Level level, String file);
     }
 
-    private Differences(Warehouse warehouse, boolean skipsUnreadable) {
-        this.warehouse = warehouse;
+    private Differences(PacedStorage storage, boolean skipsUnreadable) {
+        this.storage = storage;
+        this.parallel = storage.warehouse().parallel();
         this.skipsUnreadable = skipsUnreadable;
     }
 
     /** For files that must stay. It throws a {@link Refusal} at a list or manifest that is missing or damaged. */
-    public static Differences exact(Warehouse warehouse) {
-        return new Differences(warehouse, false);
+    public static Differences exact(PacedStorage storage) {
+        return new Differences(storage, false);
     }
 
     /** For files that may go. It takes a list or manifest that is missing or damaged for an empty one. */
-    public static Differences ofWhatIsLeft(Warehouse warehouse) {
-        return new Differences(warehouse, true);
+    public static Differences ofWhatIsLeft(PacedStorage storage) {
+        return new Differences(storage, true);
     }
 
     /**
@@ -90,9 +97,18 @@ public final class Differences {
         return links.reversed();
     }
 
-    /** Cuts links into the batches that {@link #read} takes. */
-    public static List<List<Link>> batches(List<Link> links) {
-        return Lists.partition(links, LINKS_AT_ONCE);
+    /** Cuts links into the batches that {@link #read} takes. Each is as large as the lists of the one before allow. */
+    public Iterable<List<Link>> batches(List<Link> links) {
+        return () -> new AbstractIterator<>() {
+            private int next;
+
+            @Override
+            protected @Nullable List<Link> computeNext() {
+                int first = next;
+                next = Math.min(links.size(), first + linksAtOnce);
+                return first == next ? endOfData() : links.subList(first, next);
+            }
+        };
     }
 
     /** Shows the differences of a batch of links, whose lists it reads once and holds together. */
@@ -102,16 +118,16 @@ public final class Differences {
                 .distinct()
                 .toList();
         Map<Root, List<Manifest>> lists = new ConcurrentHashMap<>();
-        warehouse.parallel().forEach(snapshots, snapshot -> lists.put(snapshot, listOf(snapshot)));
-        warehouse
-                .parallel()
-                .forEach(
-                        batch,
-                        link -> subtract(
-                                link,
-                                requireNonNull(lists.get(link.snapshot)),
-                                link.heir == null ? List.of() : requireNonNull(lists.get(link.heir)),
-                                visitor));
+        parallel.forEach(snapshots, snapshot -> lists.put(snapshot, listOf(snapshot)));
+        int longest = lists.values().stream().mapToInt(List::size).reduce(1, Math::max);
+        linksAtOnce = Math.clamp(MANIFESTS_AT_ONCE / longest, 1, Math.min(2 * linksAtOnce, MOST_LINKS));
+        parallel.forEach(
+                batch,
+                link -> subtract(
+                        link,
+                        requireNonNull(lists.get(link.snapshot)),
+                        link.heir == null ? List.of() : requireNonNull(lists.get(link.heir)),
+                        visitor));
     }
 
     List<Manifest> listOf(Root snapshot) {
@@ -131,12 +147,10 @@ public final class Differences {
         if (dropped.isEmpty()) {
             return;
         }
-        long[] inherited = Longs.concat(warehouse
-                .parallel()
-                .map(Delta.without(heirs, own), this::liveHashes)
-                .toArray(long[][]::new));
+        long[] inherited = Longs.concat(
+                parallel.map(Delta.without(heirs, own), this::liveHashes).toArray(long[][]::new));
         Arrays.sort(inherited);
-        warehouse.parallel().forEach(dropped, manifest -> {
+        parallel.forEach(dropped, manifest -> {
             visitor.visit(link, Level.MANIFEST, manifest.path());
             forEachLivePath(manifest, file -> {
                 if (inherited.length == 0 || Arrays.binarySearch(inherited, DeletionLocks.hash(file)) < 0) {
@@ -158,7 +172,7 @@ public final class Differences {
 
     private void open(String location, Consumer<AvroFile> reader) {
         try {
-            reader.accept(AvroFile.fetch(location, warehouse));
+            storage.read(location, reader);
         } catch (Refusal unreadable) {
             if (!skipsUnreadable) {
                 throw unreadable;

@@ -1,57 +1,68 @@
 package io.waybill.tables.cleanup;
 
 import com.google.common.collect.Lists;
-import io.waybill.tables.cleanup.Differences.Level;
-import io.waybill.tables.files.Locations;
-import io.waybill.tables.files.Warehouse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes what a {@link Look} has found. A file goes only if nothing but due snapshots reaches it at a position of the log at
- * which it is already locked. Data files go before manifests, manifests before lists and lists before rows, so a look
- * that follows an interrupted one still finds the rest.
- *
- * @param directories brings the node's rows up to date, and gives the directories in which files may go as of then. It gives
- *     null if the table is to be left as it is
+ * The one way in which the catalog deletes a file that a table has named, or could. It locks a batch of files, asks again
+ * which of them may go, and deletes those. So a file goes only if it is unused at a position of the log at which it is
+ * already locked.
  */
-public record Disposal(Warehouse warehouse, DeletionLocks locks, Supplier<@Nullable List<String>> directories) {
-    private static final int FILES_PER_BATCH = 1000;
+public record Disposal(PacedStorage storage, DeletionLocks locks) {
+    /** Each batch has the commits that are in flight in its areas built again, and a node that dies bars one batch's names. */
+    static final int FILES_PER_BATCH = 10_000;
 
-    /** Returns whether it got to the end, and has deleted the rows of the snapshots that the look took. */
-    public boolean carryOut(Look look) {
-        List<String> inside = directories.get();
-        if (inside == null) {
-            return false;
-        }
-        for (Level level : Level.values()) {
-            for (List<String> files : Lists.partition(look.unreached(look.filesAt(level), inside), FILES_PER_BATCH)) {
-                if (!delete(files, look)) {
-                    return false;
+    /** Asks again which files may go. */
+    public interface Recheck {
+        /** Reads current rows, and returns the test for one batch of files, or null if no more are to go. */
+        @Nullable
+        Predicate<String> mayGo();
+    }
+
+    /**
+     * Returns whether it got to the end.
+     *
+     * @param stages no file goes before all those of the earlier stages have, so that those which name others can be last,
+     *     and whoever follows an interrupted disposal still finds the rest
+     */
+    public boolean delete(List<List<String>> stages, Recheck recheck) {
+        // A register may know a data file only by the list that leads to it, so every batch locks the lists' areas too.
+        List<String> lists = stages.getLast();
+        for (List<List<String>> batch : batches(stages)) {
+            AtomicBoolean done = new AtomicBoolean();
+            locks.during(batch.stream().flatMap(List::stream).toList(), lists, storage, deletions -> {
+                Predicate<String> mayGo = recheck.mayGo();
+                if (mayGo != null) {
+                    batch.forEach(stage ->
+                            deletions.deleteAll(stage.stream().filter(mayGo).toList()));
+                    done.set(true);
                 }
+            });
+            if (!done.get()) {
+                return false;
             }
         }
-        look.finish();
         return true;
     }
 
-    private boolean delete(List<String> files, Look look) {
-        List<String> parents =
-                files.stream().map(Locations::directoryOf).distinct().toList();
-        if (parents.stream().anyMatch(locks::isPaused)) {
-            return false;
-        }
-        AtomicBoolean done = new AtomicBoolean();
-        locks.during(Stream.concat(files.stream(), parents.stream()), files, warehouse, deletions -> {
-            List<String> inside = directories.get();
-            if (inside != null && look.catchUp()) {
-                deletions.deleteAll(look.unreached(files, inside));
-                done.set(true);
+    /** Each batch is a list of stages, or of parts of them. */
+    private static List<List<List<String>>> batches(List<List<String>> stages) {
+        List<List<List<String>>> batches = new ArrayList<>();
+        int room = 0;
+        for (List<String> stage : stages) {
+            for (List<String> part : Lists.partition(stage, FILES_PER_BATCH)) {
+                if (part.size() > room) {
+                    batches.add(new ArrayList<>());
+                    room = FILES_PER_BATCH;
+                }
+                batches.getLast().add(part);
+                room -= part.size();
             }
-        });
-        return done.get();
+        }
+        return batches;
     }
 }

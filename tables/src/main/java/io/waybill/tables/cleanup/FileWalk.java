@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
@@ -15,21 +16,20 @@ import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Visits the files of one table's snapshots. A file comes only after the files that it names. */
 final class FileWalk {
-    private final Warehouse warehouse;
-    private final Consumer<String> dataFiles;
-    private final Consumer<String> metadataFiles;
+    private final PacedStorage storage;
+    private final BiConsumer<Level, String> visitor;
     private Set<String> lastManifests = Set.of();
     private boolean metUnreadableFile;
 
-    FileWalk(Warehouse warehouse, Consumer<String> dataFiles, Consumer<String> metadataFiles) {
-        this.warehouse = warehouse;
-        this.dataFiles = dataFiles;
-        this.metadataFiles = metadataFiles;
+    FileWalk(PacedStorage storage, BiConsumer<Level, String> visitor) {
+        this.storage = storage;
+        this.visitor = visitor;
     }
 
     /** The files that a table's metadata names directly, other than manifest lists. */
@@ -62,18 +62,21 @@ final class FileWalk {
         read(location, file -> list.addAll(ManifestListReader.read(file)));
         for (Manifest manifest : list) {
             if (!lastManifests.contains(manifest.path())) {
-                read(manifest.path(), file -> FileEntry.forEachPath(manifest, file, dataFiles));
-                metadataFiles.accept(manifest.path());
+                read(
+                        manifest.path(),
+                        file -> FileEntry.forEachPath(manifest, file, path -> visitor.accept(Level.CONTENT, path)));
+                visitor.accept(Level.MANIFEST, manifest.path());
             }
         }
-        metadataFiles.accept(location);
+        visitor.accept(Level.LIST, location);
         lastManifests = list.stream().map(Manifest::path).collect(toSet());
     }
 
     private void read(String location, Consumer<AvroFile> reader) {
         try {
-            reader.accept(AvroFile.fetch(location, warehouse));
+            storage.read(location, reader);
         } catch (Refusal _) {
+            Warehouse warehouse = storage.warehouse();
             boolean missing =
                     warehouse.contains(location) && Locations.isStorable(location) && !warehouse.exists(location);
             metUnreadableFile |= !missing;

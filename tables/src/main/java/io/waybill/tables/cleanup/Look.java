@@ -2,6 +2,7 @@ package io.waybill.tables.cleanup;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Edit;
@@ -9,8 +10,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.cleanup.Differences.Link;
 import io.waybill.tables.files.Locations;
-import io.waybill.tables.files.Warehouse;
-import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
@@ -29,25 +29,32 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One look by the collector at one table. It finds the files that the <em>due</em> snapshots reach, which expired no later
- * than some version, and strikes out those that any other snapshot reaches, retained or expired. Only a
- * {@link Disposal} deletes them.
+ * One look by the collector at one table. Its candidates are the files that the <em>due</em> snapshots reach, which expired no
+ * later than some version, or else files that a listing has found. It strikes out those that any other snapshot reaches,
+ * retained or expired.
  *
  * <p>A due snapshot that cannot be read only leaves files. Any other that cannot be read ends the look with a {@link Refusal}.
  */
 public final class Look {
-    /** A larger difference is read again at each look, so that a batch of them makes a command of at most 8 MB. */
+    /** As many candidates as a look should hold in memory. */
+    public static final int MAX_FILES = 200_000;
+
+    /** A larger difference is read again at each look, so that a command of them has at most 8 MB. */
     private static final int MAX_REMEMBERED_FILES = 32_000;
+
+    private static final int DIFFERENCES_PER_COMMAND = 32;
 
     /** About how many an expired snapshot frees, with its list. */
     private static final int FILES_PER_SNAPSHOT = 4;
 
     private final CollectorRows rows;
-    private final Warehouse warehouse;
+    private final PacedStorage storage;
+    private final Differences kept;
     private final Roots roots;
     private final Map<Long, Candidate> candidates = new ConcurrentHashMap<>();
     private final List<Uncollected> taken = new ArrayList<>();
@@ -67,12 +74,19 @@ public final class Look {
      * @param maxFiles at about so many candidates it leaves the newer due snapshots to another look. It bounds
      *     the rows that it holds at once too
      */
-    public Look(CollectorRows rows, Warehouse warehouse, long dueThrough, int maxFiles) {
+    public Look(CollectorRows rows, PacedStorage storage, long dueThrough, int maxFiles) {
+        this(rows, storage, dueThrough, maxFiles, List.of());
+    }
+
+    /** @param listed further candidates */
+    Look(CollectorRows rows, PacedStorage storage, long dueThrough, int maxFiles, List<String> listed) {
         this.rows = rows;
-        this.warehouse = warehouse;
+        this.storage = storage;
+        this.kept = Differences.exact(storage);
         this.dueThrough = dueThrough;
         this.roots = new Roots(rows.ledger(), rows.tableId(), Math.ceilDiv(maxFiles, FILES_PER_SNAPSHOT));
-        this.isWhole = gather(maxFiles);
+        listed.forEach(file -> add(Level.CONTENT, file));
+        this.isWhole = dueThrough == 0 || gather(maxFiles);
         strikeKept();
     }
 
@@ -80,13 +94,16 @@ public final class Look {
      * Whether enough snapshots are due to pay for a look, which reads a row for each retained snapshot and every manifest
      * of the newest.
      */
-    public static boolean isWorthwhile(TableState table, long dueThrough, Rows rows, Warehouse warehouse) {
+    public static boolean isWorthwhile(TableState table, long dueThrough, Rows rows, PacedStorage storage) {
         LongPredicate areDue = count -> Uncollected.areAtLeast(count, 0, dueThrough, rows, table.id());
         return areDue.test(table.list(ListKind.SNAPSHOTS).size() / 4)
                 && table.heads().stream()
                         .max(Comparator.comparingLong(SnapshotInfo::timestampMillis))
-                        .map(head -> areDue.test(ManifestListReader.read(AvroFile.fetch(head.manifestList(), warehouse))
-                                .size()))
+                        .map(head -> {
+                            List<Manifest> manifests = new ArrayList<>();
+                            storage.read(head.manifestList(), list -> ManifestListReader.forEach(list, manifests::add));
+                            return areDue.test(manifests.size());
+                        })
                         .orElse(true);
     }
 
@@ -102,25 +119,50 @@ public final class Look {
 
     /** The files that only due snapshots reach, inside some directories, in the order in which they may go. */
     public List<String> filesIn(List<String> directories) {
+        return stagesIn(directories).stream().flatMap(List::stream).toList();
+    }
+
+    /**
+     * Deletes those files, and then the rows of the snapshots that it took. Returns whether it got to the end.
+     *
+     * @param directories brings the node's rows up to date, and gives the directories in which files may go as of then. It
+     *     gives null if the table is to be left as it is
+     */
+    public boolean carryOut(Supplier<@Nullable List<String>> directories) {
+        DeletionLocks locks = new DeletionLocks(rows.ledger());
+        List<String> inside = directories.get();
+        List<List<String>> stages = inside == null ? null : stagesIn(inside);
+        if (stages == null
+                || stages.stream()
+                        .flatMap(List::stream)
+                        .map(Locations::directoryOf)
+                        .distinct()
+                        .anyMatch(locks::isPaused)) {
+            return false;
+        }
+        boolean isDone = new Disposal(storage, locks).delete(stages, () -> {
+            List<String> stillInside = directories.get();
+            return stillInside != null && catchUp() ? file -> mayGo(file, stillInside) : null;
+        });
+        if (isDone) {
+            rows.forget(taken);
+        }
+        return isDone;
+    }
+
+    private List<List<String>> stagesIn(List<String> directories) {
         return Stream.of(Level.values())
-                .flatMap(level -> unreached(filesAt(level), directories).stream())
+                .map(level -> candidates.values().stream()
+                        .filter(it -> it.level == level && mayGo(it.file, directories))
+                        .map(Candidate::file)
+                        .sorted()
+                        .toList())
                 .toList();
     }
 
-    List<String> filesAt(Level level) {
-        return candidates.values().stream()
-                .filter(it -> it.level == level)
-                .map(Candidate::file)
-                .sorted()
-                .toList();
-    }
-
-    /** Those of some files that are inside the directories, and have not been struck out. */
-    List<String> unreached(List<String> files, List<String> directories) {
-        return files.stream()
-                .filter(file -> candidates.containsKey(DeletionLocks.hash(file)))
-                .filter(file -> directories.stream().anyMatch(directory -> Locations.isUnder(directory, file)))
-                .toList();
+    private boolean mayGo(String file, List<String> directories) {
+        return candidates.containsKey(DeletionLocks.hash(file))
+                && directories.stream().anyMatch(directory -> Locations.isUnder(directory, file));
     }
 
     /**
@@ -130,10 +172,6 @@ public final class Look {
     public boolean catchUp() {
         strikeKept();
         return taken.isEmpty() || rows.has(taken.getFirst());
-    }
-
-    void finish() {
-        rows.forget(taken);
     }
 
     /** Takes what is due, oldest first, and makes its files candidates. Returns whether it took all. */
@@ -153,9 +191,9 @@ public final class Look {
         List<Root> later = snapshotsIn(oldest.subList(due.size(), oldest.size()));
         List<Link> chain =
                 Differences.chain(untaken.keySet(), later.isEmpty() ? roots.oldestRetained() : later.getFirst());
-        Differences differences = Differences.ofWhatIsLeft(warehouse);
+        Differences differences = Differences.ofWhatIsLeft(storage);
         Set<Root> heirsLeft = new LinkedHashSet<>();
-        for (List<Link> batch : Differences.batches(chain)) {
+        for (List<Link> batch : differences.batches(chain)) {
             differences.read(batch, (_, level, file) -> add(level, file));
             for (Link link : batch) {
                 take(Objects.requireNonNull(untaken.remove(link.snapshot())), Level.LIST);
@@ -224,12 +262,12 @@ public final class Look {
                 remembered.forEach(candidates::remove);
             }
         }
-        Differences.batches(unknown).forEach(this::strikeAndRemember);
+        kept.batches(unknown).forEach(this::strikeAndRemember);
     }
 
     private void strikeAndRemember(List<Link> batch) {
         SetMultimap<Link, Long> found = HashMultimap.create();
-        Differences.exact(warehouse).read(batch, (link, _, file) -> {
+        kept.read(batch, (link, _, file) -> {
             long hash = DeletionLocks.hash(file);
             candidates.remove(hash);
             if (link.heir() != null) {
@@ -246,7 +284,7 @@ public final class Look {
                 edits.add(rows.remembering(link.snapshot(), link.heir(), found.get(link)));
             }
         }
-        rows.write(edits);
+        Lists.partition(edits, DIFFERENCES_PER_COMMAND).forEach(rows::write);
     }
 
     private static List<Root> snapshotsIn(List<Uncollected> removed) {

@@ -1,14 +1,14 @@
 package io.waybill.tables.cleanup;
 
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.files.Locations;
-import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Roots;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
@@ -21,17 +21,14 @@ import org.apache.iceberg.TableProperties;
 public final class Purge {
     private static final int FILES_PER_BATCH = 500;
 
-    private final Warehouse warehouse;
-    private final DeletionLocks locks;
+    private final Disposal disposal;
     private final Supplier<List<String>> unshared;
-    private final List<String> dataFiles = new ArrayList<>();
-    private final List<String> metadataFiles = new ArrayList<>();
+    private final SetMultimap<Level, String> queued = LinkedHashMultimap.create();
     private boolean sparedAny;
 
     /** @param unshared gives the directories in which it may delete, as of the moment at which it is asked */
-    public Purge(Warehouse warehouse, DeletionLocks locks, Supplier<List<String>> unshared) {
-        this.warehouse = warehouse;
-        this.locks = locks;
+    public Purge(Disposal disposal, Supplier<List<String>> unshared) {
+        this.disposal = disposal;
         this.unshared = unshared;
     }
 
@@ -46,16 +43,19 @@ public final class Purge {
         }
         boolean ownsData = table.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true);
         // Metadata files go first, so that nobody registers a table whose data is going.
-        Stream.concat(unlogged.stream(), FileWalk.looseFiles(table).stream()).forEach(file -> queue(file, dataFiles));
+        Stream.concat(unlogged.stream(), FileWalk.looseFiles(table).stream()).forEach(file -> queue(Level.LIST, file));
         flush();
-        FileWalk walk = new FileWalk(
-                warehouse, ownsData ? file -> queue(file, dataFiles) : _ -> {}, file -> queue(file, metadataFiles));
-        new Roots(locks.ledger(), table.id(), FILES_PER_BATCH)
+        FileWalk walk = new FileWalk(disposal.storage(), (level, file) -> {
+            if (ownsData || level != Level.CONTENT) {
+                queue(level, file);
+            }
+        });
+        new Roots(disposal.locks().ledger(), table.id(), FILES_PER_BATCH)
                 .removed(0)
                 .flatMap(List::stream)
                 .forEach(removed -> {
                     if (removed.snapshot() == null) {
-                        queue(removed.file(), dataFiles);
+                        queue(Level.CONTENT, removed.file());
                     } else {
                         walk.visitList(removed.file());
                     }
@@ -65,36 +65,30 @@ public final class Purge {
         return ownsData && !walk.metUnreadableFile() && !sparedAny;
     }
 
-    private void queue(String file, List<String> queue) {
-        queue.add(file);
-        if (queue.size() == FILES_PER_BATCH) {
+    private void queue(Level level, String file) {
+        queued.put(level, file);
+        if (queued.size() == FILES_PER_BATCH) {
             flush();
         }
     }
 
-    private void flush() {
-        delete(dataFiles, warehouse.parallel()::forEach);
-        // These go one at a time, since some of them name the others.
-        delete(metadataFiles, List::forEach);
-    }
-
     /** It asks again once the files are locked, since another table may have come into their directory until then. */
-    private void delete(List<String> queue, BiConsumer<List<String>, Consumer<String>> each) {
-        List<String> locked = deletable(queue);
-        queue.clear();
-        locks.during(
-                Stream.concat(locked.stream(), locked.stream().map(Locations::directoryOf)),
-                locked,
-                warehouse,
-                deletions -> each.accept(deletable(locked), deletions::delete));
+    private void flush() {
+        Predicate<String> mayGo = mayGo();
+        var _ = disposal.delete(
+                Stream.of(Level.values())
+                        .map(level ->
+                                queued.removeAll(level).stream().filter(mayGo).toList())
+                        .toList(),
+                this::mayGo);
     }
 
-    private List<String> deletable(List<String> files) {
-        List<String> directories = files.isEmpty() ? List.of() : unshared.get();
-        List<String> inside = files.stream()
-                .filter(file -> directories.stream().anyMatch(directory -> Locations.isUnder(directory, file)))
-                .toList();
-        sparedAny |= inside.size() < files.size();
-        return inside.stream().distinct().toList();
+    private Predicate<String> mayGo() {
+        List<String> directories = unshared.get();
+        return file -> {
+            boolean isInside = directories.stream().anyMatch(directory -> Locations.isUnder(directory, file));
+            sparedAny |= !isInside;
+            return isInside;
+        };
     }
 }

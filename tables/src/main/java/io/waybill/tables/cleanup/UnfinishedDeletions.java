@@ -7,9 +7,9 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The files whose deletion may still be on its way: storage did not answer it, or its node has not been heard of since
@@ -18,16 +18,19 @@ import java.util.Set;
 public final class UnfinishedDeletions {
     private final Rows rows;
     private final boolean hasUnanswered;
-    private final Set<Long> ofBatches = new HashSet<>();
+    /** In order. */
+    private final long[] ofBatches;
 
     UnfinishedDeletions(Rows rows, long nowMillis) {
         this.rows = rows;
         this.hasUnanswered =
                 !new Condition.Empty(prefix().fixed(Long.MAX_VALUE).pack(), prefix().packEnd()).holds(rows);
+        LongStream.Builder hashes = LongStream.builder();
         rows.scan(prefix().pack(), prefix().fixed(nowMillis).pack(), (_, row) -> {
-            ofBatches.addAll(new Unpacker(row).untilEnd(Unpacker::fixed));
+            new Unpacker(row).untilEnd(Unpacker::fixed).forEach(hashes::add);
             return true;
         });
+        this.ofBatches = hashes.build().sorted().toArray();
     }
 
     /**
@@ -48,14 +51,18 @@ public final class UnfinishedDeletions {
 
     public void refuse(String file) {
         if (contains(file)) {
-            throw new Refusal(
-                    Problem.UNPROCESSABLE,
-                    "A deletion of " + file + " may still reach storage. Write the file under another name");
+            throw refusalOf(file);
         }
     }
 
+    static Refusal refusalOf(String file) {
+        return new Refusal(
+                Problem.UNPROCESSABLE,
+                "A deletion of " + file + " may still reach storage. Write the file under another name");
+    }
+
     public boolean isEmpty() {
-        return !hasUnanswered && ofBatches.isEmpty();
+        return !hasUnanswered && ofBatches.length == 0;
     }
 
     public boolean contains(String file) {
@@ -63,7 +70,7 @@ public final class UnfinishedDeletions {
     }
 
     boolean contains(long path) {
-        return ofBatches.contains(path) || (hasUnanswered && rows.get(unansweredKey(path)) != null);
+        return Arrays.binarySearch(ofBatches, path) >= 0 || (hasUnanswered && rows.get(unansweredKey(path)) != null);
     }
 
     private static Packer prefix() {

@@ -3,6 +3,7 @@ package io.waybill.tables.files;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -28,8 +29,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.SupportsBulkOperations;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
@@ -431,11 +434,16 @@ public final class Warehouse {
     public void list(String prefix, int limit, Consumer<String> visitor) {
         requireInside(prefix + "-");
         try {
-            if (io instanceof SupportsPrefixOperations listable) {
-                Iterables.limit(listable.listPrefix(prefix), limit).forEach(file -> visitor.accept(file.location()));
-            }
+            listAll(prefix).limit(limit).forEach(file -> visitor.accept(file.location()));
         } catch (RuntimeException e) {
             throw new StorageException(prefix, e);
         }
+    }
+
+    /** The same without a limit. Storage is asked as the stream is read, and its failures are thrown as they are. */
+    public Stream<FileInfo> listAll(String prefix) {
+        return contains(prefix + "-") && io instanceof SupportsPrefixOperations listable
+                ? Streams.stream(listable.listPrefix(prefix))
+                : Stream.empty();
     }
 }

@@ -105,6 +105,8 @@ public final class PropertyRules {
         });
         rules.put("waybill.managed", TRUE_OR_FALSE);
         rules.put(
+                "waybill.managed.orphan-age-ms", wholeNumber(Duration.ofDays(1).toMillis(), Long.MAX_VALUE));
+        rules.put(
                 "waybill.managed.grace-ms", wholeNumber(0, Duration.ofDays(365).toMillis()));
         rules.put(WindowRule.SIZE, wholeNumber(0, WindowRule.MAX_SIZE));
         rules.put(WindowRule.AGE, wholeNumber(0, WindowRule.MAX_AGE_MILLIS));

@@ -1,0 +1,234 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
+import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.simulation.Reachability;
+import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.cleanup.Orphans;
+import java.lang.reflect.InvocationTargetException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsPrefixOperations;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The collector deletes the files that writers have left in a managed table, and that no commit has named or is likely to. */
+class OrphanFilesTest {
+    /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
+    private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-100));
+
+    private final Map<String, String> properties =
+            Map.of(Managed.PROPERTY, "true", "write.data.path", catalog.warehouse + "/data");
+    private final Map<String, Long> writtenAtMillis = new HashMap<>();
+    private final Catalog node = nodeThatLists(catalog.ledger);
+
+    @Test
+    void aFileThatNoCommitNamesGoesOnceItIsSevenDaysOld() {
+        enrol();
+        String orphan = catalog.touch();
+        sweepAfter(Duration.ofDays(6));
+        assertThat(catalog.files).contains(orphan);
+
+        String young = catalog.touch();
+        sweepAfter(Duration.ofDays(2));
+        assertThat(catalog.files).contains(young).doesNotContain(orphan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void everyFileThatIcebergReachesStays(int format) {
+        RandomHistory history = new RandomHistory(catalog, format, properties, new Random(format));
+        sweepAfter(Duration.ZERO);
+        history.grow(40);
+        String orphan = catalog.touch();
+        Set<String> reached = new Reachability(catalog.io).of(catalog.load("t"));
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).containsAll(reached).doesNotContain(orphan);
+    }
+
+    @Test
+    void anOldFileWhoseSnapshotHasJustExpiredKeepsItsGrace() {
+        Table table = enrol();
+        DataFile erased = catalog.newFile(0);
+        String orphan = catalog.touch();
+        table.newAppend().appendFile(erased).commit();
+        table.newDelete().deleteFile(erased).commit();
+        advance(Duration.ofDays(8));
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        sweepAfter(Duration.ZERO);
+
+        assertThat(catalog.files).contains(erased.location()).doesNotContain(orphan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "_checkpoints/0.avro",
+                "part=1/.staging/f.parquet",
+                "_f.parquet",
+                "notes.txt",
+                "f.parquet#1.parquet"
+            })
+    void aHiddenOrForeignFileStays(String name) {
+        enrol();
+        String kept = write(catalog.warehouse + "/data/" + name);
+        String orphan = catalog.touch();
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(kept).doesNotContain(orphan);
+    }
+
+    @Test
+    void aFileBesideTheDataAndMetadataDirectoriesStays() {
+        String kept = write(enrol().location() + "/exports/f.parquet");
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(kept);
+    }
+
+    @Test
+    void aFileFromBeforeTheTableWasManagedStays() {
+        String earlier = catalog.touch();
+        enrol();
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(earlier);
+    }
+
+    @Test
+    void aFileFromBeforeARestoreStays() {
+        enrol();
+        String ofALostCommit = catalog.touch();
+        advance(Duration.ofHours(1));
+        Catalog restored = nodeThatLists(catalog.asRestored());
+        String orphan = catalog.touch();
+        advance(Duration.ofDays(8));
+        restored.sweep(_ -> true);
+
+        assertThat(catalog.files).contains(ofALostCommit).doesNotContain(orphan);
+    }
+
+    @Test
+    void nothingGoesFromADirectoryInWhichAnotherCatalogCommits() {
+        write(enrol().location() + "/metadata/v2.metadata.json");
+        String theirs = catalog.touch();
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(theirs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"flink.job-id, false", "kafka.connect.offsets.topic.group, true"})
+    void aPausedSinkCanStillCommitItsFiles(String field, boolean holdsLaterFiles) {
+        Table table = enrol();
+        DataFile pending = catalog.newFile(0);
+        advance(Duration.ofMinutes(1));
+        table.newAppend().appendFile(catalog.newFile(0)).set(field, "1").commit();
+        sweepAfter(Duration.ofDays(10));
+        String later = catalog.touch();
+        sweepAfter(Duration.ofDays(30));
+
+        assertThat(catalog.files).contains(pending.location());
+        assertThat(catalog.files.contains(later)).isEqualTo(holdsLaterFiles);
+    }
+
+    @Test
+    void aFileThatACommitNamesDuringTheSearchStays() {
+        Table table = enrol();
+        catalog.append("t");
+        DataFile late = catalog.newFile(0);
+        String orphan = catalog.touch();
+        AtomicBoolean raced = new AtomicBoolean();
+        catalog.beforeRead = _ -> {
+            if (!raced.getAndSet(true)) {
+                table.newAppend().appendFile(late).commit();
+            }
+        };
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(raced).isTrue();
+        assertThat(catalog.files).contains(late.location()).doesNotContain(orphan);
+    }
+
+    @Test
+    void aDryRunListsTheOrphansOfTheOwnersAge() {
+        enrol().updateProperties()
+                .set(Orphans.AGE, "" + Duration.ofDays(2).toMillis())
+                .commit();
+        String orphan = catalog.touch();
+        advance(Duration.ofDays(3));
+        Reply report = catalog.get(node, Operation.SHOW_COLLECTION, "t", Map.of("orphans", "true"));
+
+        assertThat(TestCatalog.json(report).path("orphans"))
+                .map(JsonNode::asText)
+                .containsExactly(orphan);
+        assertThat(catalog.files).contains(orphan);
+    }
+
+    private Table enrol() {
+        Table table = catalog.create("t", properties);
+        sweepAfter(Duration.ZERO);
+        return table;
+    }
+
+    private String write(String file) {
+        catalog.files.add(file);
+        catalog.io.addFile(file, new byte[1]);
+        return file;
+    }
+
+    private void sweepAfter(Duration time) {
+        advance(time);
+        node.sweep(Chore.COLLECTION, _ -> true);
+    }
+
+    /** It first dates the files that have been written since the last call. */
+    private void advance(Duration time) {
+        catalog.advance(Duration.ofSeconds(1));
+        catalog.ledger.sync().join();
+        catalog.files.forEach(file -> writtenAtMillis.putIfAbsent(file, catalog.ledger.now()));
+        catalog.advance(time.plusSeconds(1));
+        catalog.ledger.sync().join();
+    }
+
+    private Catalog nodeThatLists(Ledger ledger) {
+        FileIO listing = Reflection.newProxy(SupportsPrefixOperations.class, (_, method, arguments) -> {
+            try {
+                return method.getName().equals("listPrefix")
+                        ? catalog.files.stream()
+                                .filter(file -> file.startsWith((String) arguments[0]))
+                                .map(file -> new FileInfo(file, 1, writtenAtMillis.getOrDefault(file, ledger.now())))
+                                .toList()
+                        : method.invoke(catalog.io, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        return new Catalog(
+                ledger,
+                listing,
+                new Settings(List.of(catalog.warehouse), true, 1 << 20, 10),
+                Platform.system(),
+                catalog.owner::handle);
+    }
+}

@@ -1,0 +1,37 @@
+# Orphans: only what was written while the table was managed
+
+## The problem
+
+Engines cannot delete in a managed table, so every lost race and failed job leaves files. No row names them, and only a listing finds them. This is the one
+deletion whose candidates were never the table's, so every mistake takes somebody else's data.
+
+## The options
+
+None was measured. They differ in what they would wrongly take.
+
+| Rule | Wrongly takes |
+| --- | --- |
+| As Iceberg's procedure: every old file under the location that nothing reaches | Files that were there before the table; exports beside it; files of snapshots that expired yesterday, before the table was managed, which a backup still has; the files of commits that a restore lost |
+| The same, unless the directory has another table's metadata file | The same. It also never cleans a migrated table, whose old metadata files are all another's |
+| **Only files written since the table's enrolment and the last restore,** of Iceberg's kinds, in the data and metadata directories | A file that waits there for a commit for longer than the age |
+
+The third needs no new argument for safety. Since its enrolment every snapshot that left the table has had a row, so an ordinary look with no due snapshot strikes out all that
+any reader, backup or restore point needs. It also covers just the time in which engines were kept from cleaning up.
+
+It runs only on S3. On a file system that ignores case, the partitions `p=A` and `p=a` share a directory, and a listing would show live files under names that no manifest has.
+
+## Paused sinks
+
+| Rule | Why not |
+| --- | --- |
+| Read Flink's pending manifests | Rests on its file names and on checkpoint numbers that can start again, and does nothing for Kafka Connect |
+| Keep all that was written since the oldest sink's last commit | Each restart of a Flink job is a new sink, so nothing would go after the first |
+| Let a later job of the same operator stand for the earlier | Two jobs with one topology have the same operator id |
+| **Keep for good what was written within the age of a Flink job's last commit; from then on for Kafka Connect** | Chosen. A job that restarts weekly keeps all of its table's orphans |
+
+A sink that stops before its first commit has no row, and loses its pending files after the age. Its commit is then refused for the missing file, so the table stays whole.
+
+## Cost
+
+Two listings of the table, once in each age. The first looks for foreign metadata, which sorts after the data. Every 200,000 old enough files, live ones too, take one look.
+It has been run on listings in memory and not on a store, since a node cannot be made to wait a day.

@@ -1,0 +1,158 @@
+package io.waybill.tables.cleanup;
+
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.Streams;
+import com.google.common.collect.TreeRangeSet;
+import com.google.common.primitives.Longs;
+import io.waybill.ledger.BackupHolds;
+import io.waybill.tables.cleanup.CollectorRows.Enrolment;
+import io.waybill.tables.files.Locations;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.SinkCheckpoint;
+import io.waybill.tables.state.TableState;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.util.LocationUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search by the collector for the files that writers have left in a managed table's directories, and that no commit has
+ * named. A listing gives the candidates, and a {@link Look} strikes out those that any snapshot reaches.
+ *
+ * <p>Only a file that was written since the table's {@link Enrolment} is a candidate. Had a snapshot ever named it, the look
+ * would either see that snapshot or have found it due, so no reader, backup or restore point needs the file.
+ */
+public final class Orphans {
+    public static final String AGE = "waybill.managed.orphan-age-ms";
+
+    private static final long USUAL_AGE_MILLIS = Duration.ofDays(7).toMillis();
+    private static final long LEAST_AGE_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long FOR_EVER_MILLIS = Duration.ofDays(365_000).toMillis();
+
+    /** The kinds of file that Iceberg's writers make, and the copies of metadata that Waybill's client hands to workers. */
+    private static final Pattern WRITERS_FILE =
+            Pattern.compile("(\\.(parquet|orc|avro|puffin|stats)|/copy-[-\\p{XDigit}]{36}\\.metadata\\.json\\.gz)$");
+    /** A path that is hidden by Hadoop's convention, or that some S3 clients would cut short. */
+    private static final Pattern LEFT_ALONE = Pattern.compile("/[._]|[?#]");
+
+    private final TableState table;
+    private final CollectorRows rows;
+    private final PacedStorage storage;
+    private final Enrolment enrolment;
+    private final long beganMillis;
+    private final long sinceMillis;
+    /** The times at which a candidate may have been written. */
+    private final RangeSet<Long> times = TreeRangeSet.create();
+
+    public Orphans(TableState table, CollectorRows rows, Enrolment enrolment, PacedStorage storage, long ageMillis) {
+        this.table = table;
+        this.rows = rows;
+        this.storage = storage;
+        this.enrolment = enrolment;
+        this.beganMillis = rows.ledger().now();
+        // The files of commits that a restore has lost may be all that is left of their rows.
+        this.sinceMillis = Math.max(enrolment.sinceMillis(), rows.ledger().restoredAtMillis());
+        // No writer could commit while the log stood still, which the horizon allows for.
+        times.add(Range.openClosed(sinceMillis, Math.max(sinceMillis, BackupHolds.horizon(rows.ledger()) - ageMillis)));
+        SinkCheckpoint.all(rows.ledger().rows(), table.id()).stream()
+                .filter(sink -> !sink.isSparks())
+                .forEach(sink -> times.remove(heldBy(sink, ageMillis)));
+    }
+
+    /** A registered table may bring any text. What is not a valid age keeps every file. */
+    public static long ageOf(@Nullable String property) {
+        Long stated = property == null ? Long.valueOf(USUAL_AGE_MILLIS) : Longs.tryParse(property.trim());
+        return stated == null || stated < LEAST_AGE_MILLIS ? FOR_EVER_MILLIS : Math.min(stated, FOR_EVER_MILLIS);
+    }
+
+    /** The first few that would go. */
+    public List<String> filesIn(List<String> directories, int limit) {
+        return looksIn(directories)
+                .flatMap(look -> look.filesIn(directories).stream())
+                .limit(limit)
+                .toList();
+    }
+
+    /** @param directories as for {@link Look#carryOut} */
+    public void carryOut(Supplier<@Nullable List<String>> directories) {
+        Supplier<@Nullable List<String>> whileEnrolled = () -> {
+            List<String> inside = directories.get();
+            return enrolment.equals(rows.enrolment()) ? inside : null;
+        };
+        List<String> inside = whileEnrolled.get();
+        if (inside != null && looksIn(inside).allMatch(look -> look.carryOut(whileEnrolled))) {
+            rows.listed(enrolment, beganMillis);
+        }
+    }
+
+    /**
+     * When the files were written that a sink may yet commit, if it has paused since its last commit. A Flink job commits even
+     * when it is idle, and stops writing when it cannot commit. Kafka Connect does neither.
+     */
+    private static Range<Long> heldBy(SinkCheckpoint sink, long ageMillis) {
+        return Range.closed(
+                sink.atMillis() - ageMillis, sink.isFlinks() ? sink.atMillis() + ageMillis : Long.MAX_VALUE);
+    }
+
+    private Stream<Look> looksIn(List<String> directories) {
+        List<String> places = placesIn(directories);
+        // Without that check a commit could name a file that has gone, or spell a name as no listing does.
+        if (times.isEmpty()
+                || places.isEmpty()
+                || !storage.warehouse().checksDataFiles()
+                || directories.stream()
+                        .distinct()
+                        .anyMatch(directory -> storage.list(directory).anyMatch(this::isAnothersMetadata))) {
+            return Stream.empty();
+        }
+        Iterator<String> candidates = Iterators.concat(Iterators.transform(
+                places.iterator(),
+                place -> storage.list(place)
+                        .filter(file -> isCandidate(file, place))
+                        .map(FileInfo::location)
+                        .iterator()));
+        return Streams.stream(Iterators.partition(candidates, Look.MAX_FILES))
+                .map(files -> new Look(rows, storage, 0, Look.MAX_FILES, files));
+    }
+
+    /**
+     * The directories to which writers send the table's files. Only S3 has one name for each file, whereas a file system may
+     * have links or ignore case. Engines go on deleting there.
+     */
+    private List<String> placesIn(List<String> directories) {
+        String location =
+                LocationUtil.stripTrailingSlash(table.definition().metadata().location());
+        return Stream.of(
+                        table.definition().metadata().property(TableProperties.WRITE_DATA_LOCATION, location + "/data"),
+                        table.definition().metadataDirectory())
+                .filter(place -> Locations.canonical(place).startsWith("s3://"))
+                .map(LocationUtil::stripTrailingSlash)
+                .filter(place -> directories.stream().anyMatch(own -> Locations.isUnder(own, place + "/")))
+                .distinct()
+                .toList();
+    }
+
+    /** Another catalog's table or a view writes here too, and its files would all look like orphans. */
+    private boolean isAnothersMetadata(FileInfo file) {
+        return file.createdAtMillis() > sinceMillis
+                && file.location().endsWith(".metadata.json")
+                && !MetadataFiles.isCatalogs(file.location(), table.id());
+    }
+
+    private boolean isCandidate(FileInfo file, String place) {
+        return times.contains(file.createdAtMillis())
+                && Locations.isUnder(place, file.location())
+                && WRITERS_FILE.matcher(file.location()).find()
+                && !LEFT_ALONE
+                        .matcher(Locations.canonical(file.location()))
+                        .find(Locations.canonical(place).length());
+    }
+}

@@ -1,0 +1,74 @@
+package io.waybill.tables.cleanup;
+
+import com.google.common.collect.Streams;
+import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.AvroFile;
+import io.waybill.tables.memory.Reservation;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.iceberg.io.FileInfo;
+
+/** The warehouse as a node's collector uses it: within a budget of requests, and with a bound on the files that it has open. */
+public final class PacedStorage {
+    private static final int FILES_AT_ONCE = 256;
+    private static final int FILES_PER_LISTING = 1000;
+
+    private final Warehouse warehouse;
+    private final Runnable budget;
+    private final Semaphore room = new Semaphore(FILES_AT_ONCE);
+    private final LongAdder requests = new LongAdder();
+    private final LongAdder deletedFiles = new LongAdder();
+
+    /** @param budget returns once there is room for another request */
+    public PacedStorage(Warehouse warehouse, Runnable budget) {
+        this.warehouse = warehouse;
+        this.budget = budget;
+    }
+
+    public long requests() {
+        return requests.sum();
+    }
+
+    public long deletedFiles() {
+        return deletedFiles.sum();
+    }
+
+    /** Whoever sends a request through it calls {@link #pace} first. */
+    Warehouse warehouse() {
+        return warehouse;
+    }
+
+    void pace() {
+        budget.run();
+        requests.increment();
+    }
+
+    void read(String location, Consumer<AvroFile> reader) {
+        room.acquireUninterruptibly();
+        try {
+            pace();
+            var _ = Reservation.apart(() -> {
+                reader.accept(AvroFile.fetch(location, warehouse));
+                return true;
+            });
+        } finally {
+            room.release();
+        }
+    }
+
+    /** Every file in or below a directory. */
+    Stream<FileInfo> list(String directory) {
+        return Streams.mapWithIndex(warehouse.listAll(directory + "/"), (file, index) -> {
+            if (index % FILES_PER_LISTING == 0) {
+                pace();
+            }
+            return file;
+        });
+    }
+
+    void countDeleted(int files) {
+        deletedFiles.add(files);
+    }
+}
