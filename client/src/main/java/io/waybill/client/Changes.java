@@ -89,6 +89,11 @@ final class Changes {
         return envelope.path("expired").asLong();
     }
 
+    /** Whether only the catalog may delete the table's files. */
+    boolean forbidsDeletion() {
+        return envelope.path("config").path(Wiring.DELETE_ENABLED).asText().equals("false");
+    }
+
     boolean isFull() {
         return envelope.required("full").asBoolean();
     }

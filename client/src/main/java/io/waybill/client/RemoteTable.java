@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -30,9 +31,13 @@ final class RemoteTable {
     final TableIdentifier name;
     final ResourcePaths paths;
     final Sender sender;
-    final FileIO io;
+    /** As the latest load wants it. */
+    volatile FileIO io;
+
     final BuiltRequests requests;
 
+    private final FileIO usualIo;
+    private final UnaryOperator<FileIO> withoutDeletion;
     private final Cache<TableIdentifier, Version> cache;
     private final MetadataFiles files;
     private final ReentrantLock loading = new ReentrantLock();
@@ -61,6 +66,7 @@ final class RemoteTable {
             ResourcePaths paths,
             Sender sender,
             FileIO io,
+            UnaryOperator<FileIO> withoutDeletion,
             BuiltRequests requests,
             Cache<TableIdentifier, Version> cache,
             MetadataFiles files,
@@ -69,6 +75,8 @@ final class RemoteTable {
         this.paths = paths;
         this.sender = sender;
         this.io = io;
+        this.usualIo = io;
+        this.withoutDeletion = withoutDeletion;
         this.requests = requests;
         this.cache = cache;
         this.files = files;
@@ -117,6 +125,7 @@ final class RemoteTable {
 
     /** Takes a full answer for its first load. */
     void beginAt(Changes loaded) {
+        heed(loaded.forbidsDeletion());
         hold(Version.NONE.replacedBy(loaded, restOf(loaded)), 0);
     }
 
@@ -196,6 +205,10 @@ final class RemoteTable {
         return requireSameTable(seen.replacedBy(changes, restOf(changes)));
     }
 
+    void heed(boolean forbidsDeletion) {
+        io = forbidsDeletion ? withoutDeletion.apply(usualIo) : usualIo;
+    }
+
     /** It never changes, so it takes no load. */
     String uuid() {
         return Objects.requireNonNull(held.uuid());
@@ -263,6 +276,7 @@ final class RemoteTable {
             query += "&max-snapshots=" + Version.LONG_HISTORY;
         }
         Changes changes = changes(query);
+        heed(changes.forbidsDeletion());
         Version loaded = since.with(changes, restOf(changes));
         if (loaded != cached) {
             cache.put(name, loaded);

@@ -294,6 +294,7 @@ public final class WaybillCatalog extends RESTCatalog {
     private WaybillTable adopt(TableIdentifier name, Table stock) {
         TableMetadata created = ((HasTableOperations) stock).operations().current();
         WaybillTable table = wiring.table(stock.name(), name, Version.of(created));
+        table.heed(Wiring.forbidsDeletion(stock.io()));
         if (Version.isWindow(created)) {
             table.loadBeforeUse();
         }

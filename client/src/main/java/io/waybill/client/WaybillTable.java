@@ -93,6 +93,10 @@ public final class WaybillTable extends BaseTable {
         remote.changed();
     }
 
+    void heed(boolean forbidsDeletion) {
+        remote.heed(forbidsDeletion);
+    }
+
     boolean isUnderOtherThan(Commit commit) {
         return given != null && !given.equals(commit);
     }

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds and owns a catalog's parts. Iceberg configures a catalog after constructing it, so they come in stages. */
 final class Wiring implements Function<Map<String, String>, RESTClient>, Closeable {
+    static final String DELETE_ENABLED = "s3.delete-enabled";
+
     private record Ready(
             Sender sender, BuiltRequests requests, ResourcePaths paths, Function<TableIdentifier, FileIO> io) {}
 
@@ -55,6 +57,8 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     private final MetadataFiles files = new MetadataFiles();
     private MetricsReporter reporter = LoggingMetricsReporter.instance();
     private @Nullable Ready ready;
+    /** Gives the FileIO for a managed table. A delegated one is already set up so, and an application's is left as it is. */
+    private UnaryOperator<FileIO> withoutDeletion = UnaryOperator.identity();
 
     Wiring() {
         IcebergRelease.requireTested();
@@ -100,7 +104,12 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     private Function<TableIdentifier, FileIO> storage(
             Sender sender, ResourcePaths paths, Map<String, String> properties) {
         if (!DelegatedStorage.isWanted(properties)) {
-            return oneForAllTables(properties);
+            Map<String, String> keeping = new HashMap<>(properties);
+            keeping.put(DELETE_ENABLED, "false");
+            FileIO ofManaged = open(keeping);
+            FileIO ofOthers = open(properties);
+            withoutDeletion = usual -> ofManaged;
+            return table -> ofOthers;
         }
         DelegatedStorage delegated = new DelegatedStorage(sender, paths, properties, hadoopConf);
         owned.addCloseable(delegated);
@@ -108,11 +117,19 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
     }
 
     /** It opens no connection until it is used. */
-    private Function<TableIdentifier, FileIO> oneForAllTables(Map<String, String> properties) {
+    private FileIO open(Map<String, String> properties) {
         String type = properties.getOrDefault(CatalogProperties.FILE_IO_IMPL, ResolvingFileIO.class.getName());
         FileIO own = CatalogUtil.loadFileIO(type, properties, hadoopConf);
         owned.addCloseable(own);
-        return table -> own;
+        return own;
+    }
+
+    static boolean forbidsDeletion(FileIO io) {
+        try {
+            return "false".equals(io.properties().get(DELETE_ENABLED));
+        } catch (UnsupportedOperationException hasNoProperties) {
+            return false;
+        }
     }
 
     Sender sender() {
@@ -148,6 +165,7 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
                 paths(),
                 sender(),
                 ready().io().apply(name),
+                withoutDeletion,
                 requests(),
                 requireNonNull(connection).versions,
                 files,

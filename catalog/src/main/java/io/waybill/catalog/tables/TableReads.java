@@ -99,7 +99,7 @@ public final class TableReads {
         }
         boolean refsOnly = mode.equals("refs");
         return fromNewest(request, true, table -> {
-            boolean managed = isManaged(request, table);
+            boolean managed = isManaged(request.table(), table);
             String tag = tagOf(table, refsOnly, managed);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
@@ -131,8 +131,8 @@ public final class TableReads {
                 created.gzipped());
     }
 
-    private boolean isManaged(Request request, TableState table) {
-        return Managed.in(request.namespace(), ledger.rows()).collects(table.definition());
+    private boolean isManaged(TableIdentifier name, TableState table) {
+        return Managed.in(name.namespace(), ledger.rows()).collects(table.definition());
     }
 
     private static String configField(boolean managed) {
@@ -157,6 +157,7 @@ public final class TableReads {
         return table -> {
             long held = tokens.versionIn(request.parameters().get("since"), table.id());
             String fields = "\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
+                    + configField(isManaged(name, table))
                     + fileFields(table, windows(name).of(table.definition()));
             boolean defersSchemas =
                     maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();

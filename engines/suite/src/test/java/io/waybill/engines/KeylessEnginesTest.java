@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Ascii;
+import io.waybill.cli.Await;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.aws.s3.S3FileIO;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,12 +56,7 @@ class KeylessEnginesTest {
 
     @Test
     void trinoWritesReadsAndRenewsItsKeys() throws IOException {
-        try (Engine trino = Engine.trino(
-                site.site(),
-                Map.of(
-                        "iceberg.rest-catalog.vended-credentials-enabled", "true",
-                        "iceberg.rest-catalog.security", "OAUTH2",
-                        "iceberg.rest-catalog.oauth2.credential", readerOfShared("trino")))) {
+        try (Engine trino = trino(readerOfShared("trino"))) {
             site.sts()
                     .withExpiredKeys(
                             () -> trino.run("CREATE TABLE waybill.trino.t AS SELECT * FROM waybill.shared.cargo"));
@@ -138,6 +136,75 @@ class KeylessEnginesTest {
         site.grant(team, "append", team);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void sparksMaintenanceDeletesNothingOfAManagedTable(Client client) throws IOException {
+        String table = "managed_" + Ascii.toLowerCase(client.name()) + ".t";
+        try (Engine spark = Engine.spark(site.site(), client, Map.of("credential", managedTeam(table)))) {
+            spark.run("CREATE TABLE " + table + " (id bigint)");
+            spark.run("INSERT INTO " + table + " VALUES (1)");
+            String erased = spark.value("SELECT file_path FROM " + table + ".files");
+            spark.run("DELETE FROM " + table);
+            spark.run("CALL system.expire_snapshots('" + table + "', TIMESTAMP '2100-01-01')");
+
+            assertThat(spark.value("SELECT count(*) FROM " + table + ".snapshots"))
+                    .isEqualTo("1");
+            assertExists(erased);
+        }
+    }
+
+    @Test
+    void trinoWorksOnAManagedTableThoughItsDeletionsAreDenied() throws IOException {
+        try (Engine trino = trino(managedTeam("managed.t"))) {
+            trino.run("CREATE TABLE waybill.managed.t AS SELECT 1 AS id");
+            String erased = trino.value("SELECT \"$path\" FROM waybill.managed.t");
+            trino.run("INSERT INTO waybill.managed.t VALUES (2), (4)");
+            trino.run("DELETE FROM waybill.managed.t WHERE id < 3");
+            trino.run("ALTER TABLE waybill.managed.t EXECUTE optimize");
+            trino.run("ALTER TABLE waybill.managed.t EXECUTE expire_snapshots(retention_threshold => '0s')");
+
+            assertThat(trino.value("SELECT sum(id) FROM waybill.managed.t")).isEqualTo("4");
+            assertExists(erased);
+        }
+    }
+
+    @Test
+    void pyIcebergIgnoresTheSettingAndIsDenied() throws IOException {
+        try (Engine python = python(Client.STOCK, managedTeam("managed_python.t"))) {
+            python.run("table = catalog.create_table('managed_python.t', rows.schema); table.append(rows)");
+
+            assertThatThrownBy(() -> python.run("table.io.delete(table.current_snapshot().manifest_list)"))
+                    .hasMessageFindingMatch("(?i)access.denied");
+            assertThat(python.value("print(table.scan().to_arrow().num_rows)")).isEqualTo("3");
+        }
+    }
+
+    /** Returns the credential of a team that has the table's namespace. */
+    private static String managedTeam(String table) {
+        String team = table.substring(0, table.indexOf('.'));
+        String credential = site.team(team);
+        site.admin()
+                .post("/v1/namespaces/" + team + "/properties", Map.of("updates", Map.of("waybill.managed", "true")));
+        String tables = "/v1/namespaces/" + team + "/tables";
+        site.admin().post(tables, Map.of("name", "first", "schema", Map.of("type", "struct", "fields", List.of())));
+        // A new cluster takes a moment to agree on its format.
+        assertThat(Await.until(
+                        Duration.ofMinutes(2),
+                        () -> site.admin()
+                                .get(tables + "/first/collection")
+                                .path("managed")
+                                .asBoolean()))
+                .isTrue();
+        return credential;
+    }
+
+    private static void assertExists(String file) {
+        try (S3FileIO storage = new S3FileIO()) {
+            storage.initialize(site.minio().clientProperties());
+            assertThat(storage.newInputFile(file).exists()).as(file).isTrue();
+        }
+    }
+
     private static String readerOfShared(String team) {
         String credential = site.team(team);
         site.grant(team, "read", "shared");
@@ -148,5 +215,14 @@ class KeylessEnginesTest {
         Engine python = Engine.python(site.site(), client, Map.of("credential", credential));
         python.run("import pyarrow as pa; rows = pa.table({'id': [1, 2, 3]})");
         return python;
+    }
+
+    private static Engine trino(String credential) throws IOException {
+        return Engine.trino(
+                site.site(),
+                Map.of(
+                        "iceberg.rest-catalog.vended-credentials-enabled", "true",
+                        "iceberg.rest-catalog.security", "OAUTH2",
+                        "iceberg.rest-catalog.oauth2.credential", credential));
     }
 }
