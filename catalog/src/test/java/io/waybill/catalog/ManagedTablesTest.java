@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.base.Suppliers;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
@@ -41,13 +41,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.RowDelta;
@@ -330,30 +329,37 @@ class ManagedTablesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"before, true", "during, true", "after, true", "before, false", "during, false", "after, false"})
-    void aCommitOnABaseThatIsBeingCollectedBringsInNoFileThatGoes(String when, boolean staged) {
-        Table table = managedTable();
+    @CsvSource({"before, 409", "during, 409", "after, 422"})
+    void aSnapshotThatListsAnExpiredOnesManifestIsRefusedWhereverTheCollectorIs(String when, int status) {
+        // In later formats its sequence number would be taken, which alone refuses it.
+        Table table = catalog.create("t", properties(Managed.PROPERTY, "true", "format-version", "1"));
         DataFile erased = catalog.newFile(0);
         table.newAppend().appendFile(erased).commit();
-        Prepared late = Prepared.of(table, draft -> {
-            AppendFiles append = draft.newFastAppend().appendFile(catalog.newFile(0));
-            (staged ? append.stageOnly() : append.toBranch("side")).commit();
-        });
+        ObjectNode late = Prepared.of(
+                        table,
+                        draft -> draft.newFastAppend()
+                                .appendFile(catalog.newFile(0))
+                                .stageOnly()
+                                .commit())
+                .request();
+        late.findParent("parent-snapshot-id").remove("parent-snapshot-id");
         table.newDelete().deleteFile(erased).commit();
         expire(_ -> true);
         makeDue();
-        Supplier<Reply> commit = Suppliers.memoize(
-                () -> catalog.send(Operation.COMMIT_TABLE, "t", late.request().toString()));
+        List<Integer> statuses = new CopyOnWriteArrayList<>();
+        Runnable commit = () -> statuses.add(
+                catalog.send(Operation.COMMIT_TABLE, "t", late.toString()).status());
 
         switch (when) {
-            case "before" -> sweepWithStepBeforeLocks(commit::get);
-            case "during" -> sweep(catalog.newNodeThatDeletesAfter(_ -> commit.get()));
-            default -> sweep(catalog.owner);
+            case "before" -> sweepWithStepBeforeLocks(commit);
+            case "during" -> sweep(catalog.newNodeThatDeletesAfter(_ -> commit.run()));
+            default -> {
+                sweep(catalog.owner);
+                commit.run();
+            }
         }
 
-        System.out.println("STALE " + when + staged + commit.get().status()
-                + TestCatalog.text(commit.get()).substring(0, 120));
-        assertThat(commit.get().status()).isNotEqualTo(500);
+        assertThat(statuses).startsWith(status).doesNotContain(200);
         assertThat(catalog.files).containsAll(reached());
     }
 
