@@ -55,3 +55,15 @@ is told by its class's name, and gets a whole one.
 
 The simulation ran 150 seeds with a window of 1 or 3 on every table, under the same checks and a new one that each reply is a true
 window of its version. Its one failure, in the first 20, was the intended refusal of an expiry in a transaction. That showed that our own client would have been refused there too.
+
+On real Spark, `expire_snapshots` on a paged history landed and deleted nothing. The action compares two metadata objects after its commit, and
+the earlier one fetched its pages only then. It is now fetched when the action asks for it. The engine tests that were ported had only short tables, and could not have shown that.
+
+## Measured
+
+docs/window.md has the longer of two runs at 5 million snapshots, both on a machine full of other work. The first had no expiry and 300 samples.
+Its ratios of long to new, for p99 and CPU, were 1.02 and 1.01 for a stock append, 1.12 and 0.96 for ours, and 1.24 and 0.94 for our row delta.
+
+The aim of 1.2 is met for medians and CPU on a warm owner, and is not shown otherwise. With an expiry running, our append's p99 was 4.8 times the new table's.
+The suspect is the expiry, which removes 1,800 snapshots and searches 10,000 versions of the log under the table's lock. That was not separated from the machine's load, which rose
+fivefold during the run. The first commit after a death took 1.25 times as long and 1.7 times the CPU, in four samples. Both need a quiet machine.

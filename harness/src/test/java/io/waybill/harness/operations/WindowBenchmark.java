@@ -4,6 +4,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Streams;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
@@ -25,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SerializableTable;
 import org.apache.iceberg.Table;
@@ -95,6 +97,7 @@ class WindowBenchmark {
                     afterTheOwnersDeath(stock, death);
                 }
             }
+        } finally {
             results.forEach(WindowBenchmark::print);
         }
     }
@@ -123,11 +126,13 @@ class WindowBenchmark {
     }
 
     private void readByRange(WaybillCatalog ours) {
-        long middle = System.currentTimeMillis() - 8L * SNAPSHOTS;
-        long id = ours.table(pair.getFirst()).snapshotAsOf(middle).snapshotId();
-        long earlier =
-                ours.table(pair.getFirst()).snapshotAsOf(middle - 16L * 10_000).snapshotId();
-        time("our load and a snapshot by time", 0, 100, name -> ours.table(name).snapshotAsOf(middle));
+        List<Long> ids = Streams.stream(ours.table(pair.getFirst()).history())
+                .skip(SNAPSHOTS / 50)
+                .limit(10_001)
+                .map(HistoryEntry::snapshotId)
+                .toList();
+        long earlier = ids.getFirst();
+        long id = ids.getLast();
         time("our load and a snapshot by id", 0, 100, name -> ours.table(name).snapshot(id));
         time(
                 "our load and 10,000 ancestors",
