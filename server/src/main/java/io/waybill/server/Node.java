@@ -39,6 +39,7 @@ import io.waybill.server.metrics.HealthGauges;
 import io.waybill.server.metrics.Metrics;
 import io.waybill.server.metrics.Overview;
 import io.waybill.server.metrics.StorageProbe;
+import io.waybill.server.metrics.Vitals;
 import io.waybill.server.routing.Admission;
 import io.waybill.server.routing.Cores;
 import io.waybill.server.routing.DryRun;
@@ -156,6 +157,7 @@ public final class Node implements AutoCloseable {
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(routes, cluster.inFrontOf(access.gate()), limits);
+        listener.watchStatuses(metrics::countReply);
         metrics.watchMemory("working", catalog::reservedBytes);
         metrics.watchMemory("buffered", limits.buffers()::used);
         metrics.watchBytesSent("clients", listener::bytesSent);
@@ -241,6 +243,9 @@ public final class Node implements AutoCloseable {
                 call -> events.read(call.query(), access.eventsFor(call.principal()), call.abandoned())));
         Service entry = audit == null ? access.atEntry(routed) : audit.watch(access::atEntry, routed);
         all.addAll(new IcebergApi(entry, spareKeys, config.client(), config.warehouseNames(), delegation).routes());
+        Vitals vitals = new Vitals(
+                storageProbe::requestTime, raft.logSyncs(), admission::delay, () -> liveness.weight(config.id()));
+        metrics.watch(vitals);
         all.add(new Overview(
                         config.id(),
                         security.authenticates(),
@@ -249,9 +254,11 @@ public final class Node implements AutoCloseable {
                         raft::archiveLag,
                         security::uriOf,
                         metrics,
+                        vitals,
+                        liveness::owns,
                         raft.messenger())
                 .route());
-        all.add(new HealthApi(health, access::readableBy).route());
+        all.addAll(new HealthApi(health, access::readableBy).routes());
         all.addAll(Console.routes());
         all.add(metrics.route());
         all.replaceAll(route -> audit == null ? access.guard(route) : audit.watch(access::guard, route));

@@ -1,10 +1,12 @@
 package io.waybill.catalog.health;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
@@ -13,6 +15,7 @@ import io.waybill.tables.state.TableCounts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,13 +24,14 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ranks tables from one node's own rows, for a request or for the metrics. It asks no owner, reads no storage and
+ * Ranks and finds tables from one node's own rows, for a request or for the metrics. It asks no owner, reads no storage and
  * leaves the commits' caches alone, and a commit does nothing for it. A ranking includes every commit that was
  * acknowledged before it began.
  */
@@ -60,6 +64,34 @@ public final class HealthScan {
                 .map(this::judge)
                 .toList();
         return Ranking.of(parts.stream().flatMap(part -> Parallel.await(part).stream()));
+    }
+
+    /**
+     * Finds the tables in a namespace and below it whose full names hold every word of a text, in any case, or whose UUID it
+     * is. They come by namespace and then by name, and only those of the page are read.
+     *
+     * @param wanted is asked after each read, so that its grants are no older than what is shown
+     */
+    public Matches search(
+            Namespace namespace, String text, Supplier<Predicate<TableIdentifier>> wanted, int offset, int limit) {
+        List<String> words = Splitter.on(' ')
+                .omitEmptyStrings()
+                .splitToStream(text.toLowerCase(Locale.ROOT))
+                .distinct()
+                .toList();
+        List<Listed> all = list(namespace, _ -> true);
+        Predicate<TableIdentifier> isWanted = wanted.get();
+        List<Long> byUuid = Parallel.await(read(rows -> Uuids.tables(rows, text.strip())));
+        List<Listed> found = Parallel.await(CompletableFuture.supplyAsync(
+                () -> all.stream()
+                        .filter(table -> byUuid.contains(table.id)
+                                || words.stream().allMatch(table.name.toString().toLowerCase(Locale.ROOT)::contains))
+                        .filter(table -> isWanted.test(table.name))
+                        .toList(),
+                workers));
+        Ranking page = new Ranking(
+                Parallel.await(judge(found.stream().skip(offset).limit(limit).toList())));
+        return new Matches(found.size(), page.only(wanted.get()).tables());
     }
 
     /** Ranks all tables on one thread at a time, giving way to commits, and forgets those that have gone. */

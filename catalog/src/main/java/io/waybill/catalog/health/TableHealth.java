@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param findings each with its score, which is how many times its threshold the table has reached
  * @param score the highest of those, or 0
  */
-public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding, Double> findings, double score) {
+public record TableHealth(
+        TableIdentifier name, TableCounts counts, boolean isManaged, Map<Finding, Double> findings, double score) {
     /** A table that is about to be closed to stock clients comes before any that is only slow. */
     static final Comparator<TableHealth> WORST_FIRST = Comparator.comparing(
                     (TableHealth table) -> table.findings.containsKey(Finding.METADATA_LIMIT))
@@ -66,7 +67,8 @@ public record TableHealth(TableIdentifier name, TableCounts counts, Map<Finding,
             scores.put(Finding.STRANDED_FILES, 1.0);
         }
         scores.values().removeIf(score -> score < 1);
-        return new TableHealth(name, counts, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
+        return new TableHealth(
+                name, counts, isManaged, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
     }
 
     /** The facts behind one of its findings, in words. */

@@ -128,10 +128,9 @@ final class Step implements AutoCloseable {
     CompletableFuture<Verdict> send(Ledger ledger, Command.@Nullable Claim claim, @Nullable Uploads sharedFiles) {
         Stages stages = Stages.current();
         Command command = transaction.command(claim);
-        return needs(sharedFiles).thenCompose(_ -> {
-            stages.end(Stages.Stage.UPLOAD);
-            return submit(ledger, command);
-        });
+        return needs(sharedFiles)
+                .whenComplete((_, _) -> stages.end(Stages.Stage.UPLOAD))
+                .thenCompose(_ -> submit(ledger, command));
     }
 
     /** Waits for the verdict on what was sent, and leaves the lanes. */
@@ -139,9 +138,9 @@ final class Step implements AutoCloseable {
         Verdict verdict = new Verdict.Stale();
         try {
             verdict = Parallel.await(sent);
-            Stages.current().end(Stages.Stage.LOG);
             return verdict;
         } finally {
+            Stages.current().end(Stages.Stage.LOG);
             leave(verdict instanceof Verdict.Applied);
         }
     }

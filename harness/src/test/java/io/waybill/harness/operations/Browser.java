@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.awaitility.core.ConditionFactory;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
@@ -72,6 +73,33 @@ final class Browser implements AutoCloseable {
                         () -> assertThat(driver.findElement(By.tagName("body")).getText())
                                 .contains(expected));
         assertThat(driver.findElements(By.id("injected"))).isEmpty();
+    }
+
+    /** Waits for a script to return a value. */
+    Browser awaitValue(String script, Object expected) {
+        patiently().untilAsserted(() -> assertThat(valueOf(script)).as(script).isEqualTo(expected));
+        return this;
+    }
+
+    Object valueOf(String script) {
+        return driver.executeScript("return " + script);
+    }
+
+    /** Waits for the word by which the page says how far it can be trusted. */
+    Browser awaitState(String state) {
+        return awaitValue("document.querySelector('#state').innerText", state);
+    }
+
+    Browser press(String buttonId) {
+        driver.findElement(By.id(buttonId)).click();
+        return this;
+    }
+
+    /** Runs a script in each page from now on before the page's own, and loads this one again. */
+    Browser reloadAfter(String script) {
+        driver.executeCdpCommand("Page.addScriptToEvaluateOnNewDocument", Map.of("source", script));
+        driver.navigate().refresh();
+        return this;
     }
 
     String text() {

@@ -70,7 +70,7 @@ class ConsoleTest {
 
         cluster.node("n3").kill();
         try {
-            browser.awaitText("unreachable");
+            browser.awaitText("unreachable", "n3 did not report");
             assertThat(commitsInChart()).isPositive();
         } finally {
             cluster.node("n3").start().awaitReady();

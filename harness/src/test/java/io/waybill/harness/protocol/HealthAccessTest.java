@@ -21,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The ranking of tables over HTTP, on a node with authentication. */
+/** The ranking of tables and the search for them over HTTP, on a node with authentication. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class HealthAccessTest {
     private static final List<String> WORST_FIRST =
@@ -67,6 +67,24 @@ class HealthAccessTest {
         assertThat(health.findValuesAsText("name")).containsExactly("scans", "rates");
         assertThat(health.at("/tables").asInt()).isEqualTo(2);
         assertThat(health.at("/findings/small-files").asInt()).isEqualTo(2);
+
+        JsonNode found = clerk.get("/v1/table-search").json();
+        assertThat(found.findValuesAsText("name")).containsExactly("scans", "rates");
+        assertThat(found.at("/matches").asInt()).isEqualTo(2);
+        assertThat(clerk.get("/v1/table-search?q=" + uuidOfSalaries()).json())
+                .hasToString("{\"matches\":0,\"tables\":[]}");
+    }
+
+    @Test
+    void aSearchGoesByWordsOrUuidOrExactNameAndIsPaged() {
+        assertThat(found("")).containsExactly("bays", "scans", "rates", "salaries");
+        assertThat(found("offset=1&limit=2")).containsExactly("scans", "rates");
+        assertThat(found("q=SCAN%20depot.n")).containsExactly("scans");
+        assertThat(found("q=.*")).isEmpty();
+        assertThat(found("q=" + uuidOfSalaries())).containsExactly("salaries");
+        assertThat(found("namespace=depot%1Fnorth&name=scans")).containsExactly("scans");
+        assertThat(found("namespace=depot&name=scans")).isEmpty();
+        assertThat(admin.get("/v1/table-search?q=" + "x".repeat(201)).status()).isEqualTo(400);
     }
 
     @Test
@@ -83,6 +101,17 @@ class HealthAccessTest {
     @ValueSource(strings = {"limit=1001", "limit=x", "offset=-1", "finding=gout", "namespace=%00"})
     void aBadParameterIsRefused(String query) {
         assertThat(admin.get("/v1/table-health?" + query).status()).isEqualTo(400);
+    }
+
+    private String uuidOfSalaries() {
+        return admin.get("/v1/namespaces/pay/tables/salaries")
+                .json()
+                .requiredAt("/metadata/table-uuid")
+                .asText();
+    }
+
+    private List<String> found(String query) {
+        return admin.get("/v1/table-search?" + query).json().required("tables").findValuesAsText("name");
     }
 
     private List<String> names(String query) {

@@ -11,6 +11,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.health.HealthScan;
+import io.waybill.catalog.health.Matches;
 import io.waybill.catalog.health.Ranking;
 import io.waybill.catalog.health.TableHealth;
 import io.waybill.protocol.Finding;
@@ -26,18 +27,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
- * Serves the ranking of tables, on the node that is asked. Neither its names nor its totals cover a table that the
+ * Serves the ranking of tables and the search for them, on the node that is asked. Neither names nor totals cover a table that the
  * caller may not read. Requests take turns, so that no number of them crowds out commits.
  */
 public final class HealthApi {
     private static final int DEFAULT_LIMIT = 100;
     private static final int MAX_LIMIT = 1000;
+    private static final int MAX_SEARCH_LENGTH = 200;
     private static final int MAX_WAIT_SECONDS = 5;
     private static final Map<String, Finding> FINDINGS = Maps.uniqueIndex(List.of(Finding.values()), Finding::label);
 
@@ -45,21 +48,49 @@ public final class HealthApi {
     private final Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy;
     private final Semaphore turn = new Semaphore(1, true);
 
+    private record Page(Namespace namespace, int offset, int limit) {
+        Page(Call call) {
+            this(
+                    IcebergApi.namespace(call.query().getOrDefault("namespace", "")),
+                    number(call, "offset", 0, Integer.MAX_VALUE),
+                    number(call, "limit", DEFAULT_LIMIT, MAX_LIMIT));
+        }
+    }
+
     public HealthApi(HealthScan scan, Function<Principal, CompletableFuture<Predicate<TableIdentifier>>> readableBy) {
         this.scan = scan;
         this.readableBy = readableBy;
     }
 
-    public Route route() {
-        return Route.of("GET /v1/table-health", Route.Access.READER, this::answer);
+    public List<Route> routes() {
+        return List.of(
+                Route.of("GET /v1/table-health", Route.Access.READER, this::ranking),
+                Route.of("GET /v1/table-search", Route.Access.READER, this::search));
     }
 
-    private Reply answer(Call call) {
-        Namespace namespace = IcebergApi.namespace(call.query().getOrDefault("namespace", ""));
+    private Reply search(Call call) {
+        String text = call.query().getOrDefault("q", "");
+        if (text.length() > MAX_SEARCH_LENGTH) {
+            throw new Rejection(Problem.BAD_REQUEST, "A search has " + MAX_SEARCH_LENGTH + " characters at most");
+        }
+        Page page = new Page(call);
+        String name = call.query().get("name");
+        Supplier<Predicate<TableIdentifier>> wanted = () -> Parallel.await(readableBy.apply(call.principal()));
+        Predicate<TableIdentifier> named = table ->
+                name == null || (table.name().equals(name) && table.namespace().equals(page.namespace));
+        Matches found =
+                inTurn(() -> scan.search(page.namespace, text, () -> named.and(wanted.get()), page.offset, page.limit));
+
+        ObjectNode body = JsonUtil.mapper().createObjectNode().put("matches", found.total());
+        ArrayNode rows = body.putArray("tables");
+        found.page().forEach(table -> render(table, rows.addObject()));
+        return Reply.json(body);
+    }
+
+    private Reply ranking(Call call) {
+        Page page = new Page(call);
         List<Finding> wanted = findings(call);
-        int offset = number(call, "offset", 0, Integer.MAX_VALUE);
-        int limit = number(call, "limit", DEFAULT_LIMIT, MAX_LIMIT);
-        Ranking ranking = rank(namespace, call.principal());
+        Ranking ranking = rank(page.namespace, call.principal());
 
         ObjectNode body = JsonUtil.mapper()
                 .createObjectNode()
@@ -69,20 +100,24 @@ public final class HealthApi {
         ArrayNode rows = body.putArray("ranking");
         ranking.tables().stream()
                 .filter(table -> !Collections.disjoint(table.findings().keySet(), wanted))
-                .skip(offset)
-                .limit(limit)
+                .skip(page.offset)
+                .limit(page.limit)
                 .forEach(table -> render(table, rows.addObject()));
         return Reply.json(body);
     }
 
     private Ranking rank(Namespace namespace, Principal caller) {
         Predicate<TableIdentifier> readable = Parallel.await(readableBy.apply(caller));
+        // Grants are looked at again, so that nothing is shown that came after a revocation.
+        return inTurn(() -> scan.rank(namespace, readable)).only(Parallel.await(readableBy.apply(caller)));
+    }
+
+    private <T> T inTurn(Supplier<T> work) {
         if (!Uninterruptibles.tryAcquireUninterruptibly(turn, MAX_WAIT_SECONDS, SECONDS)) {
             throw new Rejection(Problem.OVERLOADED, "This node is busy ranking tables for others. Ask again later");
         }
         try {
-            // Grants are looked at again, so that nothing is shown that came after a revocation.
-            return scan.rank(namespace, readable).only(Parallel.await(readableBy.apply(caller)));
+            return work.get();
         } finally {
             turn.release();
         }
@@ -91,6 +126,7 @@ public final class HealthApi {
     private static void render(TableHealth table, ObjectNode row) {
         Stream.of(table.name().namespace().levels()).forEach(row.putArray("namespace")::add);
         ArrayNode findings = row.put("name", table.name().name())
+                .put("managed", table.isManaged())
                 .put("score", rounded(table.score()))
                 .put("data-files", table.counts().dataFiles())
                 .put("delete-files", table.counts().deleteFiles())

@@ -28,6 +28,11 @@ public final class Console {
                 file("page.js", SCRIPT),
                 file("chart.js", SCRIPT),
                 file("overview.js", SCRIPT),
+                file("redraw.js", SCRIPT),
+                file("stages.js", SCRIPT),
+                file("trouble.js", SCRIPT),
+                file("key.js", SCRIPT),
+                file("table.js", SCRIPT),
                 file("health.js", SCRIPT),
                 file("tables.js", SCRIPT));
     }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** Serves routes on one port, from several event loops. */
@@ -29,6 +30,7 @@ public final class Listener {
     private final Gate gate;
     private final Limits limits;
     private final LongAdder sent = new LongAdder();
+    private volatile IntConsumer statuses = _ -> {};
     private volatile boolean draining;
 
     /** @param patience for a transfer that makes no real progress */
@@ -81,6 +83,11 @@ public final class Listener {
         return sent.sum();
     }
 
+    /** Reports the status of each reply to a client's work. Probes, monitoring and operators' requests are left out. */
+    public void watchStatuses(IntConsumer watcher) {
+        statuses = watcher;
+    }
+
     private void connected(HttpConnection connection) {
         new StallGuard(limits.patience(), sent)
                 .watch(((ConnectionBase) connection).channel().pipeline());
@@ -88,6 +95,11 @@ public final class Listener {
     }
 
     private void requested(HttpServerRequest request, LoopLag lag) {
+        String path = String.valueOf(request.path());
+        if (path.startsWith("/v1/") && !path.startsWith("/v1/admin/") && !path.equals("/v1/nodes")) {
+            request.response()
+                    .headersEndHandler(_ -> statuses.accept(request.response().getStatusCode()));
+        }
         if (!connections.admits(request.connection())) {
             Exchange.hangUp(
                     request,

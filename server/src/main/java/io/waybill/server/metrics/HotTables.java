@@ -10,25 +10,60 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 
-/** The last minute of commits at this node's busiest tables, in bounded memory however many tables there are. */
+/** The last minute of commits at this node's busiest tables, and the writers that starve at any, in bounded memory. */
 final class HotTables {
     static final int SLICE_SECONDS = 5;
     private static final int MAX_PAIRS = 100_000;
+    private static final int CONFLICTS_TO_STARVE = 3;
+    private static final Duration TIME_TO_STARVE = Duration.ofSeconds(5);
+
+    /** A writer that stays away for so long may have given up, and come back with other work. */
+    private static final Duration SILENCE = Duration.ofSeconds(10);
 
     private final Queue<List<TableActivity>> slices = EvictingQueue.create(60 / SLICE_SECONDS);
     private volatile Map<Pair, Tally> current = new ConcurrentHashMap<>();
 
-    /** When each writer that is losing races began. One that stays away for a while is taken to have given up. */
-    private final Map<Pair, Long> losingSince = Caffeine.newBuilder()
+    /** The writers whose last attempts lost. A job may work for minutes between two of them. */
+    private final Map<Pair, Streak> losing = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(MAX_PAIRS)
-            .expireAfterAccess(Duration.ofSeconds(10))
-            .<Pair, Long>build()
+            .expireAfterWrite(Duration.ofMinutes(5))
+            .<Pair, Streak>build()
             .asMap();
 
+    /**
+     * Conflicts in a row.
+     *
+     * @param waitNanos when the present wait began, which a silence of the writer's starts anew
+     */
+    private record Streak(long conflicts, long firstNanos, long waitNanos, long lastNanos) {
+        long waitingSince(long attemptNanos) {
+            return attemptNanos - lastNanos < SILENCE.toNanos() ? waitNanos : attemptNanos;
+        }
+
+        Streak then(Streak next) {
+            return new Streak(conflicts + 1, firstNanos, waitingSince(next.firstNanos), next.lastNanos);
+        }
+
+        boolean starves(long nowNanos) {
+            return conflicts >= CONFLICTS_TO_STARVE && nowNanos - firstNanos >= TIME_TO_STARVE.toNanos();
+        }
+    }
+
     private record Pair(Namespace namespace, String table, String writer) {
+        StarvingWriter with(Streak streak, long nowNanos) {
+            return new StarvingWriter(
+                    List.of(namespace.levels()),
+                    table,
+                    writer,
+                    streak.conflicts,
+                    TimeUnit.NANOSECONDS.toMillis(nowNanos - streak.firstNanos),
+                    TimeUnit.NANOSECONDS.toMillis(Math.max(0, nowNanos - streak.lastNanos)));
+        }
+
         TableActivity with(Tally tally) {
             return new TableActivity(
                     List.of(namespace.levels()), table, tally, List.of(new TableActivity.Writer(writer, tally)));
@@ -38,8 +73,10 @@ final class HotTables {
     /** Returns how long the writer has waited, in nanoseconds. */
     long record(Request request, Outcome outcome, long startNanos, long endNanos) {
         Pair pair = new Pair(request.namespace(), request.name(), nameOf(request.caller()));
-        Long since = outcome == Outcome.CONFLICT ? losingSince.putIfAbsent(pair, startNanos) : losingSince.remove(pair);
-        long waited = endNanos - (since == null ? startNanos : since);
+        Streak streak = outcome == Outcome.CONFLICT
+                ? losing.merge(pair, new Streak(1, startNanos, startNanos, endNanos), Streak::then)
+                : losing.remove(pair);
+        long waited = endNanos - (streak == null ? startNanos : streak.waitingSince(startNanos));
         Map<Pair, Tally> slice = current;
         if (slice.size() < MAX_PAIRS || slice.containsKey(pair)) {
             slice.merge(pair, Tally.of(outcome, TimeUnit.NANOSECONDS.toMillis(waited)), Tally::plus);
@@ -56,6 +93,12 @@ final class HotTables {
 
     synchronized List<TableActivity> lastMinute() {
         return TableActivity.busiest(slices.stream().flatMap(List::stream));
+    }
+
+    Stream<StarvingWriter> starving(long nowNanos) {
+        return losing.entrySet().stream()
+                .filter(entry -> entry.getValue().starves(nowNanos))
+                .map(entry -> entry.getKey().with(entry.getValue(), nowNanos));
     }
 
     private static String nameOf(Caller caller) {

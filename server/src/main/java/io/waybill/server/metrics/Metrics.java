@@ -2,6 +2,7 @@ package io.waybill.server.metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,6 +23,7 @@ import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,9 +36,11 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Watches requests pass, from outside the catalog. No label names a table or a writer, so the series stay few. */
 public final class Metrics implements AutoCloseable {
+    private static final String SERVER_TIMING = "Server-Timing";
     private static final Duration[] BUCKETS = LongStream.of(
                     2, 5, 10, 20, 50, 100, 150, 250, 500, 1000, 3000, 10_000, 30_000)
             .mapToObj(Duration::ofMillis)
@@ -67,12 +71,21 @@ public final class Metrics implements AutoCloseable {
         for (Outcome outcome : Outcome.values()) {
             Outcome.COMMITS.forEach(operation -> timerOf(new Kind(operation, outcome)));
         }
-        var _ = clock.scheduleAtFixedRate(rates::endSecond, 1, 1, SECONDS);
+        var _ = clock.scheduleAtFixedRate(() -> rates.endSecond(stageTimes()), 1, 1, SECONDS);
         var _ = clock.scheduleAtFixedRate(hotTables::endSlice, 1, HotTables.SLICE_SECONDS, SECONDS);
     }
 
     public void watch(MeterBinder gauges) {
         gauges.bindTo(registry);
+    }
+
+    public void watch(Vitals vitals) {
+        var _ = clock.scheduleAtFixedRate(vitals::sample, 1, 1, SECONDS);
+    }
+
+    /** Counts a reply as it leaves, so that those to requests which never reached the catalog count too. */
+    public void countReply(int status) {
+        rates.countReply(status);
     }
 
     /** @param to clients, storage or nodes */
@@ -102,6 +115,9 @@ public final class Metrics implements AutoCloseable {
                 timerOf(new Kind(request.operation(), outcome)).record(took, NANOSECONDS);
                 if (Outcome.COMMITS.contains(request.operation())) {
                     rates.record(outcome, took);
+                }
+                if (reply.headers().containsKey(SERVER_TIMING)) {
+                    rates.recordAnswer(took);
                 }
                 return reply;
             });
@@ -151,6 +167,16 @@ public final class Metrics implements AutoCloseable {
         return hotTables.lastMinute();
     }
 
+    Stream<StarvingWriter> starvingWriters() {
+        return hotTables.starving(System.nanoTime());
+    }
+
+    private Rates.StageTimes stageTimes() {
+        Map<String, Long> micros = new HashMap<>();
+        stages.forEach((stage, timer) -> micros.put(label(stage), (long) timer.totalTime(MICROSECONDS)));
+        return new Rates.StageTimes(requireNonNull(stages.get(Stage.REPLY)).count(), micros);
+    }
+
     /** Records the stages of a commit that went through this node's pipeline, and shows them to its client. */
     private Reply withStages(Reply reply) {
         Stages watch = Stages.current();
@@ -164,7 +190,7 @@ public final class Metrics implements AutoCloseable {
             requireNonNull(stages.get(stage)).record(took, NANOSECONDS);
             header.add(label(stage) + ";dur=" + took / 1_000_000 + "." + took / 100_000 % 10);
         });
-        return reply.with("Server-Timing", header);
+        return reply.with(SERVER_TIMING, header);
     }
 
     private Timer timerOf(Kind kind) {

@@ -26,8 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /** The whole cluster at a glance, for the console and the CLI. It asks each node, and so works without a majority. */
@@ -47,10 +50,12 @@ public final class Overview {
     private final Supplier<Optional<Duration>> archiveLag;
     private final Function<Member, URI> uriOf;
     private final Metrics metrics;
+    private final Vitals vitals;
+    private final Predicate<TableIdentifier> owns;
     private final Messenger messenger;
     private final PastRates past = new PastRates();
 
-    /** What one node says of itself. */
+    /** What one node says of itself. One of an earlier release says nothing of its vitals or of starving writers. */
     record Report(
             String state,
             long term,
@@ -58,7 +63,13 @@ public final class Overview {
             long applied,
             @Nullable Double archiveLagSeconds,
             List<Second> seconds,
-            List<TableActivity> tables) {}
+            List<TableActivity> tables,
+            Vitals.@Nullable Reading vitals,
+            List<StarvingWriter> starving) {
+        Report {
+            starving = Objects.requireNonNullElse(starving, List.of());
+        }
+    }
 
     /** @param lag log positions behind the furthest node */
     record NodeView(
@@ -69,10 +80,12 @@ public final class Overview {
             @Nullable Long term,
             @Nullable Long applied,
             @Nullable Long lag,
-            @Nullable Double archiveLagSeconds) {}
+            @Nullable Double archiveLagSeconds,
+            Vitals.@Nullable Reading vitals) {}
 
     /** @param seconds newest first */
-    record View(List<NodeView> nodes, List<Second> seconds, List<TableActivity> tables) {}
+    record View(
+            List<NodeView> nodes, List<Second> seconds, List<TableActivity> tables, List<StarvingWriter> starving) {}
 
     public Overview(
             String self,
@@ -82,6 +95,8 @@ public final class Overview {
             Supplier<Optional<Duration>> archiveLag,
             Function<Member, URI> uriOf,
             Metrics metrics,
+            Vitals vitals,
+            Predicate<TableIdentifier> owns,
             Messenger messenger) {
         this.self = self;
         this.authenticates = authenticates;
@@ -90,6 +105,8 @@ public final class Overview {
         this.archiveLag = archiveLag;
         this.uriOf = uriOf;
         this.metrics = metrics;
+        this.vitals = vitals;
+        this.owns = owns;
         this.messenger = messenger;
         messenger.answer(
                 Messenger.Kind.REPORT,
@@ -116,7 +133,16 @@ public final class Overview {
                 status.appliedIndex(),
                 archiveLag.get().map(lag -> lag.toMillis() / 1000.0).orElse(null),
                 metrics.recentSeconds(),
-                withTables ? metrics.busiestTables() : List.of());
+                withTables ? metrics.busiestTables() : List.of(),
+                vitals.recent(),
+                withTables ? starving() : List.of());
+    }
+
+    /** Once a table has another owner, this node cannot tell whether its writers have committed. */
+    private List<StarvingWriter> starving() {
+        return StarvingWriter.worst(metrics.starvingWriters()
+                .filter(it ->
+                        owns.test(TableIdentifier.of(Namespace.of(it.namespace().toArray(String[]::new)), it.name()))));
     }
 
     private View view() {
@@ -135,7 +161,8 @@ public final class Overview {
                 IntStream.range(0, Rates.SECONDS_KEPT)
                         .mapToObj(age -> sum(seconds, age))
                         .toList(),
-                TableActivity.busiest(reports.values().stream().flatMap(report -> report.tables().stream())));
+                TableActivity.busiest(reports.values().stream().flatMap(report -> report.tables().stream())),
+                StarvingWriter.worst(reports.values().stream().flatMap(report -> report.starving().stream())));
     }
 
     /** By id, the reports of those who answer promptly. */
@@ -159,7 +186,7 @@ public final class Overview {
         String role = member.id().equals(status.leader()) ? "leader" : seat;
         URI uri = uriOf.apply(member);
         if (report == null) {
-            return new NodeView(member.id(), uri, role, "unreachable", null, null, null, null);
+            return new NodeView(member.id(), uri, role, "unreachable", null, null, null, null, null);
         }
         long lag = Math.max(0, furthest - report.applied());
         return new NodeView(
@@ -170,7 +197,8 @@ public final class Overview {
                 report.term(),
                 report.applied(),
                 lag,
-                report.archiveLagSeconds());
+                report.archiveLagSeconds(),
+                report.vitals());
     }
 
     /** Seconds line up by age, since the nodes' clocks need not agree. */

@@ -1,22 +1,52 @@
 package io.waybill.server.metrics;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
-/** The commits that clients sent to this node, second by second. */
+/** What this node was sent and how long its commits took, second by second. */
 final class Rates {
     static final int SECONDS_KEPT = 120;
 
     private final Queue<Second> seconds = EvictingQueue.create(SECONDS_KEPT);
     private final Recorder landedMicros = new Recorder(2);
     private final LongAdder conflicts = new LongAdder();
+    private final LongAdder answerMicros = new LongAdder();
+    private final LongAdder requests = new LongAdder();
+    private final LongAdder failed = new LongAdder();
+    private final LongAdder shed = new LongAdder();
+    private StageTimes stagesSeen = StageTimes.NONE;
 
-    record Second(long commits, long conflicts, double p50Ms, double p99Ms) {
-        static final Second IDLE = new Second(0, 0, 0, 0);
+    /**
+     * @param answerMs the sum of the whole times of the commits that the node received and some owner timed
+     * @param requests those of any kind that were answered
+     * @param failed those that got a 5xx
+     * @param shed those that got a 429
+     * @param stages of the commits to tables that the node owns, whoever received them
+     */
+    record Second(
+            long commits,
+            long conflicts,
+            double p50Ms,
+            double p99Ms,
+            double answerMs,
+            long requests,
+            long failed,
+            long shed,
+            StageTimes stages) {
+        static final Second IDLE = new Second(0, 0, 0, 0, 0, 0, 0, 0, StageTimes.NONE);
+
+        Second {
+            // A node of an earlier release reports none.
+            stages = Objects.requireNonNullElse(stages, StageTimes.NONE);
+        }
 
         /** Percentiles cannot be added, so the slower node's stand for both. */
         Second plus(Second other) {
@@ -24,7 +54,27 @@ final class Rates {
                     commits + other.commits,
                     conflicts + other.conflicts,
                     Math.max(p50Ms, other.p50Ms),
-                    Math.max(p99Ms, other.p99Ms));
+                    Math.max(p99Ms, other.p99Ms),
+                    answerMs + other.answerMs,
+                    requests + other.requests,
+                    failed + other.failed,
+                    shed + other.shed,
+                    stages.plus(other.stages));
+        }
+    }
+
+    /** @param micros by stage, the sum of those commits' times */
+    record StageTimes(long commits, Map<String, Long> micros) {
+        static final StageTimes NONE = new StageTimes(0, Map.of());
+
+        StageTimes plus(StageTimes other) {
+            Map<String, Long> sum = new HashMap<>(micros);
+            other.micros.forEach((stage, time) -> sum.merge(stage, time, Long::sum));
+            return new StageTimes(commits + other.commits, sum);
+        }
+
+        StageTimes minus(StageTimes other) {
+            return plus(new StageTimes(-other.commits, Maps.transformValues(other.micros, time -> -time)));
         }
     }
 
@@ -36,13 +86,34 @@ final class Rates {
         }
     }
 
-    synchronized void endSecond() {
+    /** Adds the whole time of a commit whose owner timed its stages. */
+    void recordAnswer(long nanos) {
+        answerMicros.add(nanos / 1000);
+    }
+
+    void countReply(int status) {
+        requests.increment();
+        if (status >= 500) {
+            failed.increment();
+        } else if (status == 429) {
+            shed.increment();
+        }
+    }
+
+    /** @param stages since the node started */
+    synchronized void endSecond(StageTimes stages) {
         Histogram landed = landedMicros.getIntervalHistogram();
         seconds.add(new Second(
                 landed.getTotalCount(),
                 conflicts.sumThenReset(),
                 landed.getValueAtPercentile(50) / 1000.0,
-                landed.getValueAtPercentile(99) / 1000.0));
+                landed.getValueAtPercentile(99) / 1000.0,
+                answerMicros.sumThenReset() / 1000.0,
+                requests.sumThenReset(),
+                failed.sumThenReset(),
+                shed.sumThenReset(),
+                stages.minus(stagesSeen)));
+        stagesSeen = stages;
     }
 
     /** Newest first. */

@@ -48,6 +48,11 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
         return Duration.ofNanos(System.nanoTime() - succeededAt);
     }
 
+    /** The mean time of a request in the last probe that succeeded. */
+    public Duration requestTime() {
+        return Duration.ofNanos(tookNanos / 2);
+    }
+
     /** Reads the same probe as every other node does, on the caller's thread. */
     public void read() {
         var _ = storage.read(COMMON);

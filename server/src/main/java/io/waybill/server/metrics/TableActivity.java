@@ -10,16 +10,27 @@ import java.util.stream.Stream;
 record TableActivity(List<String> namespace, String name, Tally tally, List<Writer> writers) {
     private static final int TABLES_KEPT = 20;
     private static final int WRITERS_KEPT = 50;
+    private static final int QUIET_TABLES_KEPT = 10;
+    private static final int LONG_WAIT_MS = 1000;
 
     record Writer(String name, Tally tally) {}
 
-    /** Adds up parts, from different moments or nodes. Keeps the busiest tables, and their longest-waiting writers. */
+    /**
+     * Adds up parts, from different moments or nodes. Keeps the busiest tables, then the others with the longest of long
+     * waits, and the longest-waiting writers of each.
+     */
     static List<TableActivity> busiest(Stream<TableActivity> parts) {
-        return parts.collect(groupingBy(part -> List.of(part.namespace, part.name))).values().stream()
-                .map(TableActivity::sum)
-                .sorted(comparingLong(table -> -table.tally.attempts()))
-                .limit(TABLES_KEPT)
-                .toList();
+        List<TableActivity> all =
+                parts.collect(groupingBy(part -> List.of(part.namespace, part.name))).values().stream()
+                        .map(TableActivity::sum)
+                        .sorted(comparingLong(table -> -table.tally.attempts()))
+                        .toList();
+        Stream<TableActivity> quiet = all.stream()
+                .skip(TABLES_KEPT)
+                .filter(table -> table.tally.longestWaitMs() >= LONG_WAIT_MS)
+                .sorted(comparingLong(table -> -table.tally.longestWaitMs()))
+                .limit(QUIET_TABLES_KEPT);
+        return Stream.concat(all.stream().limit(TABLES_KEPT), quiet).toList();
     }
 
     private static TableActivity sum(List<TableActivity> parts) {

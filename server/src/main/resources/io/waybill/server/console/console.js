@@ -1,60 +1,90 @@
-// Shows the view that the address names.
+// Shows the view that the address names, and says how far it can be trusted.
 import { health } from "./health.js";
+import { key } from "./key.js";
 import { overview } from "./overview.js";
-import { card, code, facts, get, pill, Problem, segment, time } from "./page.js";
-import { table, tables } from "./tables.js";
+import { h, millis, Problem, time } from "./page.js";
+import { redraw } from "./redraw.js";
+import { table } from "./table.js";
+import { tables } from "./tables.js";
 
+/** A view takes the route and a list, to which it adds a sentence for each thing that it lacks. It returns elements. */
 const VIEWS = new Map(Object.entries({ overview, tables, table, health, key }));
-const OUTCOMES = {
-  committed: ["good", "It took effect, once. A retry gets the same answer."],
-  refused: ["warn", "It did not take effect, and never will under this key."],
-  unseen: ["cool", "None of your requests with this key has been decided. One may still be on its way. Only an admin of the catalog sees other principals' keys."],
-  expired: ["bad", "The key is too old for its outcome to be known. A retry is refused."],
-};
+const REFRESH_MS = 2000;
+const [OVERVIEW_STALE_MS, OTHERS_STALE_MS] = [6000, 60_000];
 const $ = (selector) => document.querySelector(selector);
-let visit = 0;
 
-async function key(route) {
-  const record = await get(`/v1/keys/${segment(route.key)}`);
-  const [tone, meaning] = OUTCOMES[record.outcome];
-  return [card("Idempotency key", "", facts([
-    ["Key", code(route.key)],
-    ["Principal", record.principal],
-    ["Outcome", [pill(record.outcome, tone), meaning]],
-    ["Decided", record["decided-at-ms"] && time(record["decided-at-ms"])],
-    ["Snapshot", record["snapshot-id"] && code(record["snapshot-id"])],
-    ["Sequence number", record["sequence-number"]],
-    ["HTTP status", record.status],
-    ["Reason", record.message],
-  ]))];
-}
+/** The present visit to an address. An answer is drawn only if its request is still the visit's latest. */
+let visit;
 
-/** What the page says of the nodes' roles and states. */
-const healthIn = (elements) => elements.flatMap((element) => [...element.querySelectorAll(".pill")]).map((it) => it.textContent).join();
+/** What the page says of the nodes' roles and states, and of trouble. */
+const healthIn = (elements) =>
+  elements.flatMap((element) => [...element.querySelectorAll(".pill, .verdict b")]).map((it) => it.textContent).join();
 
 /** The last view goes at once, or a slow answer would leave it under the new address. */
 function open() {
+  const route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  visit = { route, view: VIEWS.get(route.view) ?? overview, gaps: [] };
+  for (const tab of document.querySelectorAll("nav a")) {
+    tab.classList.toggle("current", tab.dataset.view.split(" ").includes(visit.view.name));
+  }
+  $("#search input").value = route.q ?? "";
   $("main").replaceChildren();
-  $("#problem").hidden = true;
-  show(++visit);
+  load();
 }
 
-async function show(thisVisit) {
-  const route = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  const view = VIEWS.get(route.view) ?? overview;
-  const { content = [], error } = await view(route).then((content) => ({ content }), (error) => ({ error }));
-  if (thisVisit !== visit) return;
-  for (const tab of document.querySelectorAll("nav a")) {
-    tab.classList.toggle("current", tab.dataset.view.split(" ").includes(view.name));
-  }
-  $("#sign-in").hidden = ![401, 403, 431].includes(error?.status);
-  $("#problem").hidden = !error;
-  $("#problem").textContent = error instanceof Problem ? error.message : `The console cannot show this page: ${error?.message}`;
-  // Redrawing would drop a selection that the user is about to copy, or a click that has begun.
-  const inUse = !getSelection().isCollapsed || $("main").matches(":active");
+async function load() {
+  const [request, gaps] = [Symbol(), []];
+  Object.assign(visit, { request, loading: true });
+  showStatus();
+  const { content = [], error } = await visit.view(visit.route, gaps).then((content) => ({ content }), (error) => ({ error }));
+  if (visit.request !== request) return;
+  // Redrawing would change a selection that the user is about to copy, or the target of a click that has begun.
+  const selection = getSelection();
+  const inUse = (!selection.isCollapsed && selection.containsNode($("main"), true)) || $("main").matches(":active");
   const [shown, next] = [[...$("main").children], content.filter(Boolean)];
-  if (!inUse || error || shown.length === 0 || healthIn(shown) !== healthIn(next)) $("main").replaceChildren(...next);
-  if (view === overview) setTimeout(() => thisVisit === visit && show(thisVisit), 2000);
+  const held = visit.view === overview && inUse && !error && healthIn(shown) === healthIn(next);
+  Object.assign(visit, { loading: false, held, error }, held || { gaps, shownAt: Date.now() });
+  if (!held) redraw($("main"), next);
+  $("#sign-in").hidden = ![401, 403, 431].includes(error?.status);
+  showStatus();
+  if (visit.view === overview) setTimeout(() => visit.request === request && load(), REFRESH_MS);
+}
+
+/** Returns the page's state, its tone and its reason. */
+function status({ view, shownAt, loading, paused, held, error, gaps }) {
+  const live = view === overview;
+  const age = Date.now() - shownAt;
+  const asOf = shownAt ? `As of ${time(shownAt)}` : "Nothing has loaded";
+  if (paused) return ["Paused", "warn", asOf];
+  if (!shownAt || (loading && !live)) return ["Loading", "faint", ""];
+  if (error) return ["Failed", "bad", live ? "Trying again" : asOf];
+  if (held) return ["Paused", "warn", `${asOf}, while you select or click`];
+  if (age > (live ? OVERVIEW_STALE_MS : OTHERS_STALE_MS)) return ["Stale", "warn", `${asOf}, ${millis(age)} ago`];
+  if (gaps.length) return ["Partial", "warn", asOf];
+  return live ? ["Live", "faint", asOf] : ["Loaded", "faint", asOf];
+}
+
+function showStatus() {
+  const { view, paused, error, gaps } = visit;
+  const [state, tone, reason] = status(visit);
+  const say = (selector, text) => redraw($(selector), [new Text(text)]);
+  say("#state", state);
+  say("#since", reason);
+  say("#pause", paused ? "Resume" : "Pause");
+  say("#problem", error instanceof Problem ? error.message : `The console cannot show this page: ${error?.message}`);
+  redraw($("#gaps"), gaps.map((gap) => h("li", {}, gap)));
+  $("#state").className = `pill ${tone}`;
+  $("#gaps").hidden = gaps.length === 0;
+  $("#problem").hidden = !error;
+  $("#pause").hidden = view !== overview;
+  $("#refresh").hidden = view === overview;
+  $("main").classList.toggle("stale", view === overview && state === "Stale");
+}
+
+function togglePause() {
+  Object.assign(visit, { paused: !visit.paused, held: false, request: null });
+  if (visit.paused) showStatus();
+  else load();
 }
 
 function onSubmit(form, action) {
@@ -65,7 +95,13 @@ function onSubmit(form, action) {
   });
 }
 
-onSubmit("#lookup", (key) => history.pushState(null, "", "#" + new URLSearchParams({ view: "key", key })));
+const goTo = (route) => history.pushState(null, "", "#" + new URLSearchParams(route));
+onSubmit("#search", (q) => goTo({ view: "tables", q }));
+onSubmit("#lookup", (key) => goTo({ view: "key", key }));
 onSubmit("#sign-in", (token) => sessionStorage.setItem("token", token));
+$("#pause").addEventListener("click", togglePause);
+$("#refresh").addEventListener("click", load);
 addEventListener("hashchange", open);
+document.addEventListener("visibilitychange", showStatus);
+setInterval(showStatus, 1000);
 open();

@@ -1,59 +1,96 @@
 import { chart } from "./chart.js";
-import { card, code, count, get, grid, h, link, millis, pill } from "./page.js";
+import { card, code, count, get, grid, h, millis, pair, pill, rate, sum, tableLink, tile, tiles } from "./page.js";
+import { stageBars, stagesOf } from "./stages.js";
+import { LOW_WEIGHT, SLOW_COMMIT_MS, troubles, verdict, VITALS } from "./trouble.js";
 
-export const tableLink = (table, text = [...table.namespace, table.name].join(".")) =>
-  link({ view: "table", namespace: table.namespace.join("\x1f"), name: table.name }, text);
+const marked = (text, isTrouble) => h("span", { class: isTrouble ? "warn" : "" }, text);
 
 const TALLY = [
   ["Commits", ({ tally }) => count(tally.commits), true],
-  ["Conflicts", ({ tally }) => h("span", { class: tally.conflicts ? "warn" : "" }, count(tally.conflicts)), true],
+  ["Conflicts", ({ tally }) => marked(count(tally.conflicts), tally.conflicts), true],
   ["Replays", ({ tally }) => count(tally.replays), true],
   ["Longest wait", ({ tally }) => millis(tally["longest-wait-ms"]), true],
 ];
 
-export async function overview() {
+export async function overview(_, gaps) {
   // A node without a majority or storage takes up to eight seconds, and one that hangs must not stay green for much longer.
-  const { nodes, seconds, tables } = await get("/v1/admin/overview", 10);
+  const cluster = await get("/v1/admin/overview", 10);
+  const { nodes, seconds, tables, starving } = cluster;
+  gaps.push(...unheard(nodes));
+  const minute = seconds.slice(0, 60);
+  // On a quiet cluster the last ten seconds may have no commit to judge by.
+  const lately = minute.filter((second) => second.commits || second["answer-ms"] || second.stages.commits).slice(0, 10);
+  const p99s = lately.filter((second) => second.commits).map((second) => second["p99-ms"]).sort((a, b) => a - b);
+  const [p99, stages] = [p99s[Math.floor(p99s.length / 2)], stagesOf(lately)];
+  const found = troubles(cluster, minute, p99, stages);
   const line = (name, tone, value) => ({ name, tone, values: seconds.map(value) });
   const latency = (field) => (second) => (second.commits ? second[field] : null);
+  // A red line along zero would look like trouble.
+  const spikes = (field) => (second, age) => (seconds.slice(Math.max(0, age - 1), age + 2).some((near) => near[field]) ? second[field] : null);
   const waits = tables.flatMap((table) => table.writers.map((writer) => ({ ...writer, table })));
   waits.sort((a, b) => b.tally["longest-wait-ms"] - a.tally["longest-wait-ms"]);
   return [
-    headline(nodes, seconds.slice(0, 10)),
-    h("div", { class: "pair" },
+    // Without every node's figures, finding no trouble does not show that there is none.
+    (found.length > 0 || gaps.length === 0) && verdict(found),
+    headline(nodes, seconds.slice(0, 10), p99, found.length + gaps.length === 0),
+    pair(
       card("Commit rate", "per second, all nodes",
         chart([line("Commits", "good", (s) => s.commits), line("Conflicts", "warn", (s) => s.conflicts)], count)),
       card("Commit latency", "at the slowest node",
         chart([line("Median", "good", latency("p50-ms")), line("99th percentile", "cool", latency("p99-ms"))], millis))),
+    pair(
+      card("Failures", seconds.some((s) => s.failed || s.shed) ? "per second, of all clients' requests" : "none reported",
+        chart([line("Failed (5xx)", "bad", spikes("failed")), line("Turned away (429)", "warn", spikes("shed"))], count)),
+      card("Where commits' time goes", stages.length ? `lately ${millis(sum(stages, (stage) => stage.ms))} on average` : "", stageBars(stages))),
     card("Members", "", members(nodes)),
+    starvingWriters(starving),
     card("Busiest tables", "last minute",
       grid(tables.slice(0, 10), [["Table", tableLink], ...TALLY], "No commits in the last minute.")),
-    card("Longest waits at those tables", "from a writer's first attempt, through any conflicts",
+    card("Longest waits", "last minute, from a writer's first attempt through any conflicts",
       writers(waits.slice(0, 5), [["Table", (writer) => tableLink(writer.table)]])),
   ];
 }
 
+/** A sentence for each node whose figures are missing. */
+export const unheard = (nodes) => nodes.filter((node) => !node.vitals).map((node) => (node.state === "unreachable"
+  ? `${node.id} did not report, so its latest requests and its tables' writers are missing.`
+  : `${node.id} runs an earlier release, which reports no failures, stages or starving writers.`));
+
 export const writers = (rows, more = []) =>
   grid(rows, [["Writer", (writer) => code(writer.name)], ...more, ...TALLY], "No writers were seen in the last minute.");
 
-function headline(nodes, recent) {
-  const rate = (field) => count(recent.reduce((sum, second) => sum + second[field], 0) / recent.length);
+export const starvingWriters = (rows) => rows.length > 0 && card("Starving writers", "no commit since these conflicts", grid(rows, [
+  ["Writer", (row) => code(row.writer)],
+  ["Table", tableLink],
+  ["Conflicts in a row", (row) => marked(count(row.conflicts), true), true],
+  ["First attempt", (row) => `${millis(row["waited-ms"])} ago`, true],
+  ["Last attempt", (row) => `${millis(row["silent-ms"])} ago`, true],
+]));
+
+function headline(nodes, recent, p99, isWell) {
+  const perSecond = (field) => sum(recent, (second) => second[field]) / recent.length;
+  const rateTile = (name, field, tone) => tile(`${name} a second`, rate(perSecond(field)), perSecond(field) ? tone : "");
   const ready = nodes.filter((node) => node.state === "ready").length;
-  const worst = Math.max(...recent.map((second) => second["p99-ms"]));
-  const tile = (name, value, tone = "") => h("div", { class: "card tile" }, h("b", { class: tone }, value), name);
-  return h("div", { class: "tiles" },
-    tile("nodes ready", `${ready} of ${nodes.length}`, ready === nodes.length ? "good" : "bad"),
-    tile("commits a second", rate("commits")),
-    tile("conflicts a second", rate("conflicts")),
-    tile("worst p99 in 10 s", worst ? millis(worst) : "–"));
+  return tiles(
+    tile("nodes ready", `${ready} of ${nodes.length}`, ready < nodes.length ? "bad" : isWell ? "good" : ""),
+    rateTile("commits", "commits"),
+    rateTile("conflicts", "conflicts"),
+    tile("commit p99", millis(p99), p99 >= SLOW_COMMIT_MS ? "warn" : ""),
+    rateTile("5xx", "failed", "bad"),
+    rateTile("429s", "shed", "warn"));
 }
 
 function members(nodes) {
+  const vital = (field) => ({ vitals }) => marked(millis(vitals?.[field]), vitals?.[field] >= VITALS[field][0]);
   return grid(nodes, [
-    ["Node", (node) => h("b", {}, node.id)],
+    ["Node", (node) => [h("b", {}, node.id), node.zone ? h("span", { class: "faint" }, ` ${node.zone}`) : null]],
     ["Address", (node) => code(node.uri)],
     ["Role", (node) => (node.role === "leader" ? pill("leader", "cool") : node.role)],
     ["State", (node) => pill(node.state, node.state === "ready" ? "good" : "bad")],
+    ["Storage", vital("storage-ms"), true],
+    ["Log sync", vital("disk-ms"), true],
+    ["Core wait", vital("core-wait-ms"), true],
+    ["Weight", ({ vitals }) => marked(count(vitals?.weight), vitals?.weight < LOW_WEIGHT), true],
     ["Term", (node) => count(node.term), true],
     ["Log position", (node) => count(node.applied), true],
     ["Lag", (node) => count(node.lag), true],

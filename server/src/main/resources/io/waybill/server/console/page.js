@@ -15,18 +15,46 @@ function fill(element, attributes, children) {
 }
 
 export const card = (title, note, ...body) =>
-  h("section", { class: "card" }, h("h2", {}, title, h("small", {}, note)), ...body);
+  h("section", { class: "card", "data-key": title }, h("h2", {}, title, h("small", {}, note)), ...body);
 
+export const pair = (...cards) => h("div", { class: "pair", "data-key": cards[0].dataset.key }, cards);
+export const tiles = (...all) => h("div", { class: "tiles", "data-key": "tiles" }, all);
+export const tile = (name, value, tone = "") => h("div", { class: "card tile" }, h("b", { class: tone }, value), name);
+export const faint = (...text) => h("p", { class: "empty" }, ...text);
+export const pager = (...links) => h("p", { class: "pager" }, links.filter(Boolean));
+export const sum = (items, value) => items.reduce((total, item) => total + value(item), 0);
 export const pill = (text, tone) => h("span", { class: `pill ${tone}` }, text);
 export const code = (text) => h("code", {}, text ?? "–");
 export const link = (route, text) => h("a", { href: "#" + new URLSearchParams(route) }, text);
 export const count = (n) => (n == null ? "–" : Math.round(Number(n)).toLocaleString("en"));
-export const millis = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`);
 export const time = (ms) => new Date(Number(ms)).toJSON()?.replace("T", " ").replace(/\.\d+Z$/, " UTC") ?? `${ms} ms`;
+
+export function millis(ms) {
+  if (ms == null) return "–";
+  if (ms >= 120_000) return `${count(ms / 60_000)} min`;
+  return ms >= 1000 ? `${(ms / 1000).toFixed(ms < 10_000 ? 1 : 0)} s` : `${ms < 10 ? +ms.toFixed(1) : Math.round(ms)} ms`;
+}
+
+/** A rate above zero never reads as 0. */
+export const rate = (n) => (n >= 10 ? count(n) : `${+n.toPrecision(2)}`);
+
+export function bytes(n) {
+  if (n == null) return "–";
+  const power = Math.min(5, Math.floor(Math.log10(Math.max(1, n)) / 3));
+  return `${+(n / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+export const fullName = (table) => [...table.namespace, table.name].join(".");
+export const tableLink = (table, more = {}) =>
+  link({ view: "table", namespace: table.namespace.join("\x1f"), name: table.name, ...more }, fullName(table));
+
+/** A path with those of the parameters that have a value. */
+export const withQuery = (path, parameters) =>
+  `${path}?${Object.entries(parameters).filter(([, value]) => value).map(([name, value]) => `${name}=${encodeURIComponent(value)}`).join("&")}`;
 
 /** Each column is [heading, row => cell], with a third item, true, if it holds numbers. */
 export function grid(rows, columns, whenEmpty) {
-  if (rows.length === 0) return h("p", { class: "empty" }, whenEmpty);
+  if (rows.length === 0) return faint(whenEmpty);
   const align = (numeric) => (numeric ? { class: "number" } : {});
   const head = h("tr", {}, columns.map(([heading, , numeric]) => h("th", align(numeric), heading)));
   const body = rows.map((row) => h("tr", {}, columns.map(([, cell, numeric]) => h("td", align(numeric), cell(row)))));

@@ -7,6 +7,7 @@ import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Request;
 import io.waybill.server.metrics.TableActivity.Writer;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.iceberg.catalog.Namespace;
@@ -47,6 +48,34 @@ class HotTablesTest {
         });
         tables.endSlice();
         assertThat(tables.lastMinute()).isEmpty();
+    }
+
+    @Test
+    void aWriterStarvesThroughLongSilencesUntilItCommits() {
+        record("t", "merge", Outcome.CONFLICT, 0, 10);
+        record("t", "merge", Outcome.CONFLICT, 11_000, 11_010);
+        assertThat(tables.starving(MILLISECONDS.toNanos(20_000))).isEmpty();
+
+        record("t", "merge", Outcome.CONFLICT, 22_000, 22_010);
+        assertThat(tables.starving(MILLISECONDS.toNanos(23_000)))
+                .containsExactly(new StarvingWriter(List.of("a"), "t", "merge", 3, 23_000, 990));
+
+        record("t", "merge", Outcome.OK, 40_000, 40_010);
+        tables.endSlice();
+        assertThat(tables.starving(MILLISECONDS.toNanos(41_000))).isEmpty();
+        assertThat(tables.lastMinute().getFirst().tally()).isEqualTo(new Tally(1, 3, 0, 10));
+    }
+
+    @Test
+    void aLongWaitAtAQuietTableIsKeptBehindTheBusiest() {
+        for (int i = 0; i < 500; i++) {
+            record("busy" + i % 50, "quick", Outcome.OK, 0, 1);
+        }
+        record("quiet", "slow", Outcome.OK, 0, 9000);
+        tables.endSlice();
+
+        assertThat(tables.lastMinute()).hasSize(21);
+        assertThat(tables.lastMinute().getLast().name()).isEqualTo("quiet");
     }
 
     private void record(String table, String writer, Outcome outcome, long startMillis, long endMillis) {

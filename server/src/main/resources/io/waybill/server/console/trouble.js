@@ -1,0 +1,55 @@
+// Says in words what is wrong with the cluster, causes before their effects.
+import { count, fullName, h, millis, sum } from "./page.js";
+
+/** For each of a node's vitals: the time from which it is trouble, that trouble's name, and what was timed. */
+export const VITALS = {
+  "storage-ms": [200, "Storage is slow.", "A request to it takes"],
+  "disk-ms": [50, "A disk is slow.", "A sync of the log takes"],
+  "core-wait-ms": [100, "Cores are short.", "Requests wait for one for"],
+};
+export const SLOW_COMMIT_MS = 1000;
+export const LOW_WEIGHT = 50;
+const ARCHIVE_BEHIND_SECONDS = 10;
+
+/** Returns a list of { tone, title, detail }. */
+export function troubles({ nodes, starving }, minute, p99, stages) {
+  const found = [];
+  const note = (tone, title, detail) => found.push({ tone, title, detail });
+  const ofNodes = (isIll, describe, report) => nodes.some(isIll) && report(nodes.filter(isIll).map(describe));
+  const list = (items) => new Intl.ListFormat("en").format(items);
+
+  ofNodes((node) => node.state !== "ready", (node) => `${node.id}: ${node.state}.`,
+    (all) => note("bad", "Not every node is ready.", all.join(" ")));
+  if (!nodes.some((node) => node.role === "leader")) note("bad", "This node knows of no leader.", "Its commits wait for one.");
+  for (const [field, [limit, title, timed]] of Object.entries(VITALS)) {
+    ofNodes((node) => node.vitals?.[field] >= limit, (node) => `${millis(node.vitals[field])} on ${node.id}`,
+      (all) => note("warn", title, `${timed} ${list(all)}.`));
+  }
+  ofNodes((node) => node.state === "ready" && node.vitals?.weight < LOW_WEIGHT, (node) => `${node.vitals.weight} on ${node.id}`,
+    (all) => note("warn", "A node is slow or has just come back.", `The weight is ${list(all)}, of 100, so others own more tables.`));
+  const lags = nodes.map((node) => node["archive-lag-seconds"]).filter((lag) => lag != null);
+  if (lags.length && Math.min(...lags) > ARCHIVE_BEHIND_SECONDS) {
+    note("warn", "The archive is behind.", `It trails the log by ${millis(1000 * Math.min(...lags))}.`);
+  }
+  if (p99 >= SLOW_COMMIT_MS) {
+    const [most] = stages.toSorted((a, b) => b.ms - a.ms);
+    note("warn", "Commits are slow.", `The 99th percentile is ${millis(p99)}.${most ? ` ${most.name} takes ${most.percent}% of their time.` : ""}`);
+  }
+  for (const [field, tone, title, status] of [["failed", "bad", "Requests have failed.", "5xx"], ["shed", "warn", "Requests were turned away.", "429"]]) {
+    const some = sum(minute, (second) => second[field]);
+    if (some) note(tone, title, `${count(some)} of ${count(sum(minute, (second) => second.requests))} got a ${status} in the last minute.`);
+  }
+  if (starving.length) {
+    const [worst] = starving;
+    note("warn", starving.length > 1 ? "Writers are starving." : "A writer is starving.",
+      `${worst.writer} has lost ${count(worst.conflicts)} times in a row at ${fullName(worst)}.`);
+  }
+  return found;
+}
+
+export function verdict(found) {
+  const lines = found.length ? found : [{ tone: "good", title: "No trouble.", detail: "Every node is ready and quick, and no request failed in the last minute." }];
+  const worst = lines.find((line) => line.tone === "bad") ?? lines[0];
+  return h("section", { class: `card verdict ${worst.tone}`, "data-key": "verdict" },
+    lines.map(({ tone, title, detail }) => h("p", {}, h("b", { class: tone }, title), " ", detail)));
+}
