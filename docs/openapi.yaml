@@ -458,6 +458,31 @@ paths:
             application/json:
               schema: { $ref: '#/components/schemas/Health' }
 
+  /v1/table-search:
+    get:
+      operationId: searchTables
+      summary: Find tables by name or UUID
+      description: It covers the tables that the caller may read, by namespace and then by name.
+      parameters:
+        - { name: q, in: query, description: "Words that the table's dotted name must all hold, in any case, or its UUID.", schema: { type: string, maxLength: 200 } }
+        - { name: namespace, in: query, description: 'Only tables in or below it. Levels are separated by `%1F`.', schema: { type: string } }
+        - { name: name, in: query, description: Only the table of exactly this name in that namespace., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 0, maximum: 1000, default: 100 } }
+        - { name: offset, in: query, schema: { type: integer, minimum: 0, default: 0 } }
+      responses:
+        '200':
+          description: One page of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [matches, tables]
+                properties:
+                  matches: { type: integer, description: How many there are in all. }
+                  tables: { $ref: '#/components/schemas/Health/properties/ranking' }
+        '400': { $ref: '#/components/responses/Refused' }
+        '429': { $ref: '#/components/responses/Overloaded' }
+
   /v1/nodes:
     get:
       operationId: listNodes
@@ -733,6 +758,7 @@ components:
             properties:
               namespace: { type: array, items: { type: string } }
               name: { type: string }
+              managed: { type: boolean, description: 'Whether `waybill.managed` is in force for it, inherited or not.' }
               score: { type: number, description: The highest of its findings' scores. }
               data-files: { type: [integer, 'null'] }
               delete-files: { type: [integer, 'null'] }
