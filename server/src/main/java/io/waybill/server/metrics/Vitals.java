@@ -1,7 +1,6 @@
 package io.waybill.server.metrics;
 
 import com.google.common.collect.EvictingQueue;
-import com.google.common.collect.Iterables;
 import com.google.common.math.Quantiles;
 import io.waybill.ledger.raft.LogSyncs;
 import java.time.Duration;
@@ -9,7 +8,6 @@ import java.util.Collections;
 import java.util.Queue;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
 /**
  * How fast a node's storage, disk and cores are, which tells why its commits are slow. The metrics' clock samples them once
@@ -22,7 +20,9 @@ public final class Vitals {
     private final LogSyncs syncs;
     private final Supplier<Duration> coreWait;
     private final IntSupplier weight;
-    private final Queue<Reading> samples = EvictingQueue.create(SAMPLES);
+    private final Queue<Double> storageMs = samples();
+    private final Queue<Double> diskMs = samples();
+    private final Queue<Double> coreWaitMs = samples();
     private long syncsSeen;
     private long syncNanosSeen;
 
@@ -38,7 +38,6 @@ public final class Vitals {
         this.syncs = syncs;
         this.coreWait = coreWait;
         this.weight = weight;
-        samples.addAll(Collections.nCopies(SAMPLES, new Reading(0, 0, 0, 0)));
     }
 
     synchronized void sample() {
@@ -46,18 +45,24 @@ public final class Vitals {
         long nanos = syncs.totalNanos() - syncNanosSeen;
         syncsSeen += count;
         syncNanosSeen += nanos;
-        // A sync that takes several seconds must not pass for a fast disk in those without one.
-        double diskMs = count == 0 ? Iterables.getLast(samples).diskMs : nanos / 1e6 / count;
-        samples.add(new Reading(millis(storageRequest.get()), diskMs, millis(coreWait.get()), weight.getAsInt()));
+        // A second without a sync says nothing: the disk may be idle, or in the middle of a slow one.
+        if (count > 0) {
+            diskMs.add(nanos / 1e6 / count);
+        }
+        storageMs.add(millis(storageRequest.get()));
+        coreWaitMs.add(millis(coreWait.get()));
     }
 
     synchronized Reading recent() {
+        Quantiles.ScaleAndIndex median = Quantiles.median();
         return new Reading(
-                median(Reading::storageMs), median(Reading::diskMs), median(Reading::coreWaitMs), weight.getAsInt());
+                median.compute(storageMs), median.compute(diskMs), median.compute(coreWaitMs), weight.getAsInt());
     }
 
-    private double median(ToDoubleFunction<Reading> time) {
-        return Quantiles.median().compute(samples.stream().mapToDouble(time).toArray());
+    private static Queue<Double> samples() {
+        Queue<Double> samples = EvictingQueue.create(SAMPLES);
+        samples.addAll(Collections.nCopies(SAMPLES, 0.0));
+        return samples;
     }
 
     private static double millis(Duration time) {
