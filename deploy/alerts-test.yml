@@ -55,6 +55,16 @@ tests:
         eval_time: 2m
         exp_samples: [{value: 1}]
 
+  - name: A renewal that stays refused is reported, and one that was caught half-written is not
+    interval: 1m
+    input_series:
+      - {series: 'waybill_certificate_refused{job="waybill", instance="a"}', values: 0 1x10}
+      - {series: 'waybill_certificate_refused{job="waybill", instance="b"}', values: 0x6 1 0x3}
+      - {series: 'waybill_certificate_life_used_ratio{job="waybill", instance="a"}', values: 0.7x8 0.96x2}
+    promql_expr_test:
+      - {expr: 'count(ALERTS{alertname=~"WaybillCertificate.*", alertstate="firing"})', eval_time: 7m, exp_samples: [{value: 1}]}
+      - {expr: 'count(ALERTS{alertname=~"WaybillCertificate.*", alertstate="firing"})', eval_time: 10m, exp_samples: [{value: 2}]}
+
   - name: A table that fills its metadata file in ten hours is reported with seven left, and again with over three
     interval: 1m
     input_series:

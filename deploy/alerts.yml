@@ -16,6 +16,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down or not ready. `waybill cluster status` and its log say why."
 
+      - alert: WaybillCertificateRefused
+        expr: waybill_certificate_refused == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its new TLS files, and would not start on them. Its log says why."
+
+      - alert: WaybillCertificateExpiring
+        expr: waybill_certificate_life_used_ratio > 0.95
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has under a twentieth of its life left. Renew it."
+
       - alert: WaybillFrequentElections
         expr: max by (job) (changes(waybill_term[15m])) >= 4
         labels: {severity: warning}

@@ -34,6 +34,7 @@ import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Threads;
+import io.waybill.server.metrics.CertificateGauges;
 import io.waybill.server.metrics.Gauges;
 import io.waybill.server.metrics.HealthGauges;
 import io.waybill.server.metrics.Metrics;
@@ -49,6 +50,7 @@ import io.waybill.server.routing.ReplyCache;
 import io.waybill.server.routing.Router;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
+import io.waybill.server.security.Certificates;
 import io.waybill.server.security.TokenAccess;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
@@ -79,6 +81,7 @@ public final class Node implements AutoCloseable {
 
     private final NodeConfig config;
     private final SecurityConfig security;
+    private final @Nullable Certificates certificates;
     private final @Nullable AuditLog audit;
     private final Duration stopDelay;
     private final FileIO storage;
@@ -105,6 +108,7 @@ public final class Node implements AutoCloseable {
     private Node(NodeConfig config, Seams seams) {
         this.config = config;
         security = new SecurityConfig(config);
+        certificates = security.loadCertificates();
         CredentialsConfig credentials = new CredentialsConfig(config, security.authenticates());
         Mechanism mechanism =
                 credentials.mechanism(this::deleteForEngine, security.uriOf(config.self()), seams.clock());
@@ -115,7 +119,7 @@ public final class Node implements AutoCloseable {
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(MachineClock.withWall(seams.clock()))
-                        .tls(security.tls())
+                        .tls(certificates == null ? null : certificates::forNodes)
                         .archive(archive.config())
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);
@@ -154,6 +158,7 @@ public final class Node implements AutoCloseable {
         health = new HealthScan(ledger, halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
         healthGauges = new HealthGauges(health);
         metrics.watch(healthGauges);
+        metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());
         routes = routes(cluster, new SpareKeys(ledger, seams.clock()));
         listener = new Listener(routes, cluster.inFrontOf(access.gate()), limits);
@@ -269,7 +274,7 @@ public final class Node implements AutoCloseable {
     private void listen() {
         int port = config.self().httpPort();
         try {
-            listener.listen(vertx, security.serverOptions());
+            listener.listen(vertx, security.serverOptions(certificates));
         } catch (Exception e) {
             release();
             // The port may be free soon, and a service manager gives up on wrong settings.
@@ -277,6 +282,9 @@ public final class Node implements AutoCloseable {
                     "Cannot listen on %s:%d: %s".formatted(config.bind(), port, e.getMessage()));
         }
 
+        if (certificates != null) {
+            certificates.watch(listener::present);
+        }
         storageProbe.start();
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
@@ -334,6 +342,9 @@ public final class Node implements AutoCloseable {
     private void release() {
         liveness.close();
         storageProbe.close();
+        if (certificates != null) {
+            certificates.close();
+        }
         vertx.close().await();
         metrics.close();
         carriers.close();

@@ -3,13 +3,12 @@ package io.waybill.server;
 import com.google.common.net.HostAndPort;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.Member;
-import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.server.security.AccessControl;
 import io.waybill.server.security.AuditLog;
+import io.waybill.server.security.Certificates;
 import io.waybill.server.security.Oidc;
 import io.waybill.server.security.OpenAccess;
 import io.waybill.server.security.TokenAccess;
@@ -39,14 +38,15 @@ final class SecurityConfig {
             "(?i)secret|password|connection.string|sas.token|authorization|sse\\.key|(token|credential|credentials?.(key|json)|(account|encryption|decryption|private|api).key)$");
 
     private final NodeConfig config;
-    private final RaftConfig.@Nullable Tls tls;
+    private final Certificates.@Nullable PemFiles tls;
     private final @Nullable Oidc oidc;
     private final Duration tokenLifetime;
 
     SecurityConfig(NodeConfig config) {
         this.config = config;
         tls = isAnySet(Option.TLS_CERTIFICATE, Option.TLS_KEY, Option.TLS_AUTHORITY)
-                ? new RaftConfig.Tls(file(Option.TLS_CERTIFICATE), file(Option.TLS_KEY), file(Option.TLS_AUTHORITY))
+                ? new Certificates.PemFiles(
+                        file(Option.TLS_CERTIFICATE), file(Option.TLS_KEY), file(Option.TLS_AUTHORITY))
                 : null;
         oidc = isAnySet(Option.OIDC_ISSUER, Option.OIDC_AUDIENCE, Option.OIDC_KEYS) ? oidc() : null;
         tokenLifetime = config.duration(Option.TOKEN_LIFETIME);
@@ -77,8 +77,10 @@ final class SecurityConfig {
         return oidc != null || isAnySet(Option.ADMIN_SECRET);
     }
 
-    RaftConfig.@Nullable Tls tls() {
-        return tls;
+    /** Null without TLS. */
+    @Nullable
+    Certificates loadCertificates() {
+        return tls == null ? null : new Certificates(tls, config.self().host());
     }
 
     /** @throws ConfigException if this node's rows show that it lacks the cluster's secret */
@@ -111,18 +113,16 @@ final class SecurityConfig {
                 (tls == null ? "http://" : "https://") + HostAndPort.fromParts(member.host(), member.httpPort()));
     }
 
-    HttpServerOptions serverOptions() {
+    HttpServerOptions serverOptions(@Nullable Certificates certificates) {
         HttpServerOptions options = new HttpServerOptions()
                 .setHost(config.bind())
                 .setPort(config.self().httpPort());
         // The JDK's handshakes are so dear that clients reconnecting after a stall keep a node down.
-        return tls == null
+        return certificates == null
                 ? options
                 : options.setSsl(true)
                         .setSslEngineOptions(new OpenSSLEngineOptions())
-                        .setKeyCertOptions(new PemKeyCertOptions()
-                                .setCertPath(tls.certificateChain().toString())
-                                .setKeyPath(tls.privateKey().toString()));
+                        .setKeyCertOptions(certificates.forClients());
     }
 
     private static void requireNoSecret(String property, String value) {

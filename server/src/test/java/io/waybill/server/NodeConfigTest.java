@@ -101,9 +101,10 @@ class NodeConfigTest {
                 .hasMessageContaining("32 or more")
                 .hasMessageNotContaining("hunter2");
         assertThatThrownBy(() -> security(node + "tls.key=" + pem)).hasMessageContaining("tls.certificate");
-        assertThat(security(node).tls()).isNull();
-        assertThat(security(everywhere + "insecure=true").tls()).isNull();
-        assertThat(security(everywhere + tls + secret).tls()).isNotNull();
+        Member self = Member.parse("n1=127.0.0.1:1:2");
+        assertThat(security(node).uriOf(self)).hasScheme("http");
+        assertThat(security(everywhere + "insecure=true").uriOf(self)).hasScheme("http");
+        assertThat(security(everywhere + tls + secret).uriOf(self)).hasScheme("https");
     }
 
     @ParameterizedTest

@@ -8,13 +8,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How one node runs its ledger. Set everything before {@link RaftLedger#open}. */
 public final class RaftConfig {
-    /** PEM files for mutual TLS. A peer must show a certificate that the authority signed. */
-    public record Tls(Path certificateChain, Path privateKey, Path authority) {}
-
     private final Member self;
     private final List<Member> founders;
     private final Path directory;
@@ -29,7 +27,7 @@ public final class RaftConfig {
     private long checkpointBytes = 512L << 20;
     private boolean diskGuard = true;
     private boolean marksEveryCommit;
-    private @Nullable Tls tls;
+    private @Nullable Supplier<MutualTls> tls;
     private @Nullable ArchiveConfig archive;
 
     /**
@@ -74,7 +72,8 @@ public final class RaftConfig {
         return this;
     }
 
-    public RaftConfig tls(@Nullable Tls value) {
+    /** Asked at each new connection, so that certificates can change while the node runs. */
+    public RaftConfig tls(@Nullable Supplier<MutualTls> value) {
         tls = value;
         return this;
     }
@@ -188,7 +187,7 @@ public final class RaftConfig {
         return archive;
     }
 
-    public @Nullable Tls tls() {
+    public @Nullable Supplier<MutualTls> tls() {
         return tls;
     }
 }

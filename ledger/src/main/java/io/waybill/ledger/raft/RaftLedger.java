@@ -22,7 +22,6 @@ import io.waybill.ledger.raft.flow.Comparison;
 import io.waybill.ledger.raft.flow.Digests;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.Repair;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.DamageException;
@@ -59,10 +58,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     /** Opens the node's data and starts to look for its cluster. Calls made meanwhile wait, as through an election. */
     public static RaftLedger open(RaftConfig config) {
-        Security security = Security.of(config.tls());
         DataDirectory directory = DataDirectory.open(config.directory(), config.self());
         try {
-            Replication replication = load(config, directory, security);
+            Replication replication = load(config, directory);
             replication.start();
             return new RaftLedger(directory, replication);
         } catch (RuntimeException e) {
@@ -113,7 +111,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     public static void salvage(RaftConfig config, Path target) {
         checkArgument(Files.exists(config.directory()), "%s does not exist", config.directory());
         try (DataDirectory directory = DataDirectory.open(config.directory(), config.self());
-                Replication replication = Replication.load(config, directory, Security.of(config.tls()))) {
+                Replication replication = Replication.load(config, directory)) {
             replication.salvage.save(target);
         }
     }
@@ -299,11 +297,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     /** Opens the node's data, or sets it aside if it is damaged and the node can do without it. */
-    private static Replication load(RaftConfig config, DataDirectory directory, Security security) {
-        Repair repair = new Repair(config, directory, security);
+    private static Replication load(RaftConfig config, DataDirectory directory) {
+        Repair repair = new Repair(config, directory);
         repair.runIfRequested();
         try {
-            return Replication.load(config, directory, security);
+            return Replication.load(config, directory);
         } catch (RuntimeException e) {
             String failure = String.valueOf(e.getMessage());
             DiskTrouble trouble = DiskTrouble.of(failure, DiskTrouble.freeBytes(config.directory()));
@@ -323,7 +321,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
             } else if (!repair.run()) {
                 throw e;
             }
-            return Replication.load(config, directory, security);
+            return Replication.load(config, directory);
         }
     }
 

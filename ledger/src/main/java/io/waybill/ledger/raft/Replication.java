@@ -37,7 +37,6 @@ import io.waybill.ledger.raft.guard.Surveyor;
 import io.waybill.ledger.raft.guard.Vouching;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.raft.net.Topic.Lane;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Store;
@@ -101,7 +100,7 @@ final class Replication implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean started;
 
-    private Replication(RaftConfig config, DataDirectory directory, Security security) {
+    private Replication(RaftConfig config, DataDirectory directory) {
         this.config = config;
         this.directory = directory;
         clock = new LedgerClock(config.clock()::nanoTime);
@@ -110,7 +109,7 @@ final class Replication implements AutoCloseable {
         hadThisFormat = store.hasThisFormat();
         timeAtStart = store.timeMillis();
         engine = new Engine(config);
-        network = new Network(config, security, directory::cluster, engine.timeout()::millis);
+        network = new Network(config, directory::cluster, engine.timeout()::millis);
         leadership = new Leadership(config);
         settings = new EngineSettings(config.clock(), new OfferCheck(leadership, this::halt), this::halt);
         applyLag = new ApplyLag(engine, leadership);
@@ -146,7 +145,7 @@ final class Replication implements AutoCloseable {
                 config, () -> clock.isSet() ? clock.now() : config.clock().wallMillis());
         checkups = new Checkups(config, engine, proposer, digests, this::halt);
         termEnds = new TermEnds(config.marks(), directory, engine);
-        repair = new Repair(config, directory, security);
+        repair = new Repair(config, directory);
         salvage = new Salvage(config.self(), store, engine, marks, termEnds, forkAlarm, repair);
         upgradeHold = new UpgradeHold(config.directory());
         archiver = new Archiver(config, directory, store, engine, network, leadership, applyLag);
@@ -154,8 +153,8 @@ final class Replication implements AutoCloseable {
     }
 
     /** Opens the store and the log. */
-    static Replication load(RaftConfig config, DataDirectory directory, Security security) {
-        Replication replication = new Replication(config, directory, security);
+    static Replication load(RaftConfig config, DataDirectory directory) {
+        Replication replication = new Replication(config, directory);
         replication.closeIfFails(replication::startEngine);
         return replication;
     }

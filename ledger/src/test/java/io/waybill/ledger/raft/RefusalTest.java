@@ -12,7 +12,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.raft.engine.Peers;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.raft.net.Topic;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -141,7 +140,7 @@ class RefusalTest {
     @Test
     void answersNeitherInAnotherNodesNameNorToAnotherCluster() {
         try (TestCluster cluster = new TestCluster(root, 1).startAll();
-                Network outsider = new Network(cluster.config("n1"), Security.of(null), () -> 7)) {
+                Network outsider = new Network(cluster.config("n1"), () -> 7)) {
             cluster.node("n1").messenger().answer(Messenger.Kind.PING, CompletableFuture::completedFuture);
             Member n1 = cluster.member("n1");
             Member formerTenant = new Member("n2", n1.host(), n1.httpPort(), n1.raftPort());

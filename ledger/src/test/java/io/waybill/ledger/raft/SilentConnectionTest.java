@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.raft.net.Topic;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,7 +20,7 @@ class SilentConnectionTest {
     void idleConnectionsThatLoseEitherDirectionAreReplacedAndOneThatWaitsForSlowWorkIsKept(@TempDir Path root) {
         Member node = new Member("a", "127.0.0.1", TestCluster.freePort(), TestCluster.freePort());
         RaftConfig config = new RaftConfig(node, List.of(node), root, new TestCluster.MemoryMarks());
-        try (Network network = new Network(config, Security.of(null), () -> 7)) {
+        try (Network network = new Network(config, () -> 7)) {
             CompletableFuture<byte[]> work = new CompletableFuture<>();
             List<Topic> quick = List.of(Topic.APPEND, Topic.REQUEST);
             Dispatcher dispatcher = new Dispatcher(config, () -> 7, _ -> {});

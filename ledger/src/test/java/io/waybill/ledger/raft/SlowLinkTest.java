@@ -11,7 +11,6 @@ import io.waybill.ledger.raft.bridge.RaftCalls;
 import io.waybill.ledger.raft.engine.Peers;
 import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.raft.net.Topic;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,7 +32,7 @@ class SlowLinkTest {
     void piecesOfACheckpointThatAreAskedForEarlyDoNotTimeOutBehindEachOther(@TempDir Path root) {
         Member node = new Member("a", "127.0.0.1", TestCluster.freePort(), TestCluster.freePort());
         RaftConfig config = new RaftConfig(node, List.of(node), root, new TestCluster.MemoryMarks());
-        try (Network network = new Network(config, Security.of(null), () -> CLUSTER)) {
+        try (Network network = new Network(config, () -> CLUSTER)) {
             Dispatcher leader = new Dispatcher(config, () -> CLUSTER, _ -> {});
             leader.answer(Topic.FILE, (_, request) -> sendSlowly(GetFileRequest.parseFrom(request)));
             network.listen(leader, _ -> true);

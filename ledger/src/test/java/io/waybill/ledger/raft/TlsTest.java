@@ -6,16 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.guard.Survey;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.raft.net.Topic;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,21 +25,20 @@ class TlsTest {
 
     @Test
     void onlyNodesWithTheAuthoritysCertificateTakePart() throws Exception {
-        RaftConfig.Tls ours = selfSigned("ours");
-        RaftConfig.Tls other = selfSigned("other");
+        KeyStore ours = selfSigned("ours");
+        KeyStore other = selfSigned("other");
+        Supplier<MutualTls> member = tls(ours, ours);
         try (TestCluster cluster = new TestCluster(root, 3)) {
-            cluster.tuning = config -> config.tls(ours);
+            cluster.tuning = config -> config.tls(member);
             cluster.startAll().write("n3", "row");
             cluster.assertReplicasAgree();
 
-            RaftConfig.Tls stranger =
-                    new RaftConfig.Tls(other.certificateChain(), other.privateKey(), ours.authority());
-            RaftConfig.Tls suspicious =
-                    new RaftConfig.Tls(ours.certificateChain(), ours.privateKey(), other.authority());
-            for (RaftConfig.Tls refused : new RaftConfig.Tls[] {suspicious, stranger, null}) {
+            Supplier<MutualTls> stranger = tls(other, ours);
+            Supplier<MutualTls> suspicious = tls(ours, other);
+            for (Supplier<MutualTls> refused : Arrays.asList(suspicious, stranger, null)) {
                 cluster.stop("n3");
                 RaftConfig config = cluster.config("n3").tls(refused);
-                try (Network network = new Network(config, Security.of(refused), () -> 1)) {
+                try (Network network = new Network(config, () -> 1)) {
                     assertThat(Survey.take(network, cluster.founders).profiles())
                             .isEmpty();
                 }
@@ -51,21 +50,16 @@ class TlsTest {
 
     @Test
     void aNodeOnAnotherHostIsHeardOnceItIsAMemberEvenByOneThatMissedThat() throws Exception {
-        Map<String, RaftConfig.Tls> own =
-                Map.of("127.0.0.1", selfSigned("first"), "127.0.0.2", selfSigned("later", "127.0.0.2"));
-        Path authority = Files.writeString(
-                root.resolve("both.crt"),
-                Files.readString(root.resolve("first.crt")) + Files.readString(root.resolve("later.crt")));
+        KeyStore first = selfSigned("first");
+        KeyStore later = selfSigned("later", "127.0.0.2");
+        var own = Map.of("127.0.0.1", tls(first, first, later), "127.0.0.2", tls(later, first, later));
         try (TestCluster cluster = new TestCluster(root, 3)) {
-            cluster.tuning = config -> {
-                RaftConfig.Tls tls = own.get(config.self().host());
-                return config.tls(new RaftConfig.Tls(tls.certificateChain(), tls.privateKey(), authority));
-            };
+            cluster.tuning = config -> config.tls(own.get(config.self().host()));
             cluster.place("n4", "127.0.0.2");
             cluster.place("n5", "127.0.0.2");
             cluster.startAll().write("n3", "first");
             RaftConfig outsider = cluster.config("n4");
-            try (Network network = new Network(outsider, Security.of(outsider.tls()), () -> 1)) {
+            try (Network network = new Network(outsider, () -> 1)) {
                 assertThatThrownBy(() -> network.call(cluster.member("n1"), Topic.PROFILE, new byte[0], 60_000)
                                 .join())
                         .hasCauseInstanceOf(UnavailableException.class);
@@ -88,28 +82,31 @@ class TlsTest {
         }
     }
 
-    private RaftConfig.Tls selfSigned(String name) throws Exception {
+    private KeyStore selfSigned(String name) throws Exception {
         return selfSigned(name, "127.0.0.1");
     }
 
-    private RaftConfig.Tls selfSigned(String name, String address) throws Exception {
+    private KeyStore selfSigned(String name, String address) throws Exception {
         Path file = root.resolve(name + ".p12");
         List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-alias", name, "-dname", "CN=" + name));
         command.addAll(List.of("-ext", "san=ip:" + address, "-storepass", "secret", "-keystore", file.toString()));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
-        char[] password = "secret".toCharArray();
-        KeyStore store = KeyStore.getInstance(file.toFile(), password);
-        Path certificate =
-                pem(name + ".crt", "CERTIFICATE", store.getCertificate(name).getEncoded());
-        Path key =
-                pem(name + ".key", "PRIVATE KEY", store.getKey(name, password).getEncoded());
-        return new RaftConfig.Tls(certificate, key, certificate);
+        return KeyStore.getInstance(file.toFile(), "secret".toCharArray());
     }
 
-    private Path pem(String file, String label, byte[] content) throws IOException {
-        String body = Base64.getMimeEncoder().encodeToString(content);
-        return Files.writeString(
-                root.resolve(file), "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label));
+    private static Supplier<MutualTls> tls(KeyStore own, KeyStore... authorities) throws Exception {
+        KeyManagerFactory keys = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+        keys.init(own, "secret".toCharArray());
+        KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+        trusted.load(null, null);
+        for (KeyStore authority : authorities) {
+            String name = authority.aliases().nextElement();
+            trusted.setCertificateEntry(name, authority.getCertificate(name));
+        }
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(trusted);
+        MutualTls tls = MutualTls.of(keys, trust);
+        return () -> tls;
     }
 }

@@ -10,6 +10,8 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
@@ -119,6 +121,12 @@ public final class Listener {
                 request.decoderResult().cause() instanceof TooLongFrameException
                         ? new Rejection(Problem.TOO_LARGE, tooLong)
                         : new Rejection(Problem.BAD_REQUEST, "The request is not valid HTTP/1.1"));
+    }
+
+    /** Shows another certificate on the connections that open from now on. */
+    public void present(KeyCertOptions certificate) {
+        ServerSSLOptions options = new ServerSSLOptions().setKeyCertOptions(certificate);
+        servers.forEach(server -> server.updateSSLOptions(options).await());
     }
 
     /** Asks each client, in its next reply, to reconnect. */

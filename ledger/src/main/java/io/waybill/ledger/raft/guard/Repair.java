@@ -11,7 +11,6 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.LogIds;
 import io.waybill.ledger.raft.net.Network;
-import io.waybill.ledger.raft.net.Security;
 import io.waybill.ledger.store.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * Lets a node whose data is damaged start empty and copy from the others. A damaged copy is better than none, and an
  * empty node cannot vote. So the data is set aside only once the others are seen to be able to go on without it.
  */
-public record Repair(RaftConfig config, DataDirectory directory, Security security) {
+public record Repair(RaftConfig config, DataDirectory directory) {
     private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
     private static final LogId UNKNOWN_END = new LogId(Long.MAX_VALUE, Long.MAX_VALUE);
     private static final int SURVEYS = 10;
@@ -99,7 +98,7 @@ public record Repair(RaftConfig config, DataDirectory directory, Security securi
     }
 
     private boolean setAsideIfReplaceable(LogId endOfLog, Supplier<List<Member>> voters) {
-        try (Network network = new Network(config, security, directory::cluster)) {
+        try (Network network = new Network(config, directory::cluster)) {
             for (int i = 0; i < SURVEYS; i++) {
                 Set<Member> others = new HashSet<>(voters.get());
                 others.remove(config.self());

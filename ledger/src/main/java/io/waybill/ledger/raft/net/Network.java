@@ -20,6 +20,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.MutualTls;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.net.Topic.Lane;
 import java.net.InetSocketAddress;
@@ -36,6 +37,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,6 @@ public final class Network implements AutoCloseable {
     private final RaftConfig config;
     private final LongSupplier cluster;
     private final IntSupplier electionTimeoutMillis;
-    private final Security security;
     private final EventLoopGroup loops;
     private final EventLoopGroup incoming;
     private final List<EventLoop> loopOfLane;
@@ -63,19 +64,14 @@ public final class Network implements AutoCloseable {
     private final SentBytes sent = new SentBytes();
     private volatile boolean closed;
 
-    public Network(RaftConfig config, Security security, LongSupplier cluster) {
-        this(
-                config,
-                security,
-                cluster,
-                () -> Math.toIntExact(config.electionTimeout().toMillis()));
+    public Network(RaftConfig config, LongSupplier cluster) {
+        this(config, cluster, () -> Math.toIntExact(config.electionTimeout().toMillis()));
     }
 
-    public Network(RaftConfig config, Security security, LongSupplier cluster, IntSupplier electionTimeoutMillis) {
+    public Network(RaftConfig config, LongSupplier cluster, IntSupplier electionTimeoutMillis) {
         this.electionTimeoutMillis = electionTimeoutMillis;
         this.config = config;
         this.cluster = cluster;
-        this.security = security;
         this.loops = new LeastUsedLoops(Lane.values().length, "raft-network");
         this.incoming = new LeastUsedLoops(INCOMING_THREADS, "raft-incoming");
         this.loopOfLane =
@@ -102,7 +98,7 @@ public final class Network implements AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.SO_KEEPALIVE, true)
-                .childHandler(pipeline(security.server(), config.self(), dispatcher, callers))
+                .childHandler(pipeline(config.self(), dispatcher, callers))
                 .bind(config.self().host(), config.self().raftPort())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -206,7 +202,7 @@ public final class Network implements AutoCloseable {
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, Math.toIntExact(Math.max(1000, roundTripMillis())))
-                .handler(pipeline(security.client(), peer, handler, null))
+                .handler(pipeline(peer, handler, null))
                 .register();
         ChannelPromise connected = new DefaultChannelPromise(opened.channel(), loop);
         opened.addListener(_ -> {
@@ -221,14 +217,16 @@ public final class Network implements AutoCloseable {
         return connected;
     }
 
-    private ChannelHandler pipeline(
-            @Nullable SslContext tls, Member listener, ChannelHandler handler, MembersOnly.@Nullable Hosts callers) {
+    private ChannelHandler pipeline(Member listener, ChannelHandler handler, MembersOnly.@Nullable Hosts callers) {
         return new ChannelInitializer<>() {
             @Override
             protected void initChannel(Channel channel) {
                 channel.pipeline().addLast(sent);
+                Supplier<MutualTls> tls = config.tls();
                 if (tls != null) {
-                    channel.pipeline().addLast(tls.newHandler(channel.alloc(), listener.host(), listener.raftPort()));
+                    SslContext end =
+                            callers == null ? tls.get().client() : tls.get().server();
+                    channel.pipeline().addLast(end.newHandler(channel.alloc(), listener.host(), listener.raftPort()));
                     if (callers != null) {
                         channel.pipeline().addLast(new MembersOnly(callers));
                     }
