@@ -14,6 +14,10 @@
       <source>src/main/resources/io/waybill/cli/jvm.options</source>
       <outputDirectory>conf</outputDirectory>
     </file>
+    <file>
+      <source>../client/target/waybill-client-${project.version}-all.jar</source>
+      <outputDirectory>clients</outputDirectory>
+    </file>
   </files>
   <fileSets>
     <fileSet>
@@ -23,6 +27,15 @@
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../python</directory>
+      <outputDirectory>clients/python</outputDirectory>
+      <includes>
+        <include>pyproject.toml</include>
+        <include>waybill/**/*.py</include>
+        <include>waybill/py.typed</include>
       </includes>
     </fileSet>
   </fileSets>

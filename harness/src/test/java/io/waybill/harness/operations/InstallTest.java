@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.stream.IntStream;
 import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +95,40 @@ class InstallTest {
         assertThat(result.error()).contains("Did you mean 'data.dir'");
         assertThat(Files.readString(dir.resolve("deploy/waybill.service")))
                 .contains("RestartPreventExitStatus=" + result.status());
+    }
+
+    @Test
+    void theEnginesJarInTheArchiveHasTheCatalogAndItsRelocatedLibraries() throws Exception {
+        Path jar = dir.resolve("clients/waybill-client-%s-all.jar".formatted(System.getProperty("waybill.version")));
+        try (JarFile contents = new JarFile(jar.toFile())) {
+            assertThat(contents.stream().map(JarEntry::getName))
+                    .contains("io/waybill/client/WaybillCatalog.class")
+                    .anyMatch(name -> name.startsWith("io/waybill/shaded/"))
+                    .noneMatch(name -> name.startsWith("com/fasterxml/"));
+        }
+    }
+
+    @Test
+    void thePythonPackageInstallsFromTheArchive() throws Exception {
+        String python = shell.run(Operator.CHECKOUT.resolve("python/environment"))
+                .output()
+                .strip();
+        shell.run(
+                        python,
+                        "-m",
+                        "pip",
+                        "install",
+                        "--no-index",
+                        "--no-deps",
+                        "--no-build-isolation",
+                        "--target=site",
+                        "clients/python/")
+                .output();
+
+        assertThat(new Shell(dir.resolve("site"), Map.of())
+                        .run(python, "-c", "import inspect, waybill; print(inspect.getfile(waybill.WaybillCatalog))")
+                        .output())
+                .contains("site/waybill/catalog.py");
     }
 
     @Test
