@@ -89,6 +89,12 @@
       <artifactId>netty-pkitesting</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.dataformat</groupId>
+      <artifactId>jackson-dataformat-yaml</artifactId>
+      <version>2.22.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
