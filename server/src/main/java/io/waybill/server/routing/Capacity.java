@@ -2,15 +2,20 @@ package io.waybill.server.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** What the requests in an {@link Admission}'s line wait for, and the clock of that line. Any thread may use it. */
 abstract class Capacity {
+    static final VirtualThreadSchedulerMXBean SCHEDULER =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+
     private static final ScheduledExecutorService TIMER = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("admission").daemon().factory());
 
-    private volatile int count = Runtime.getRuntime().availableProcessors();
+    private volatile int count = usableCores();
 
     abstract boolean hasRoom();
 
@@ -28,7 +33,12 @@ abstract class Capacity {
 
     /** Runs a task in a millisecond, on a thread that does not queue behind requests. */
     void soon(Runnable task) {
-        count = Runtime.getRuntime().availableProcessors(); // A running process can be left with fewer.
+        count = usableCores(); // A running process can be left with fewer.
         var _ = TIMER.schedule(task, 1, MILLISECONDS);
+    }
+
+    /** A node that shares its machine sees all of the cores, and is given carrier threads for its share of them. */
+    private static int usableCores() {
+        return Math.min(Runtime.getRuntime().availableProcessors(), SCHEDULER.getParallelism());
     }
 }

@@ -1,17 +1,12 @@
 package io.waybill.server.routing;
 
 import io.waybill.server.http.Threads;
-import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicInteger;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** An owner's cores, which have room while a new virtual thread would get one promptly. Tests put a model in their place. */
 public class Cores extends Capacity {
     /** Enough that no core idles between two looks at the line, and few enough that each waits about a millisecond. */
     private static final long MAX_RUNNABLE_PER_CORE = 8;
-
-    private static final VirtualThreadSchedulerMXBean SCHEDULER =
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
     /** The requests that were started and have not had a core yet. */
     private final AtomicInteger starting = new AtomicInteger();
