@@ -67,11 +67,37 @@ The generator was cold too, and got the first two changes as well, so the gain i
 
 The options are every JVM's. On a machine with 125 GB, `waybill --version` now takes 100 MB more, for the collector's tables, and 0.54 to 0.74 s where it took 0.55.
 
+## Options, when all nodes restart
+
+**No option beat the defaults and kept the optimizing compiler.** Three nodes had two cores each, which magnifies the cost of compiling. A warm generator kept
+300 operations of the peak's mix under way, and all nodes were killed and started with the next options. The figure is the commits that landed until the next kill.
+Each is one start, and the two starts with the defaults differ by 18%. The AOT cache was trained for over two minutes, through a flood and a burst.
+
+| Options | In 30 s, with a hot table | Ready after, s | In 25 s, without one |
+| --- | --- | --- | --- |
+| The defaults | 5,100 | 5.6 | 11,500, and 9,700 as the last start |
+| An AOT cache with profiles | 6,800 | 5.4 | 8,900 |
+| Nine compiler threads for two | 7,500 | 8.3 | |
+| The cache and six compiler threads | | | 10,100 |
+| C1 alone; with counters in the last column | 17,900 | 3.3 | 14,200 |
+| The cache, without its delays before profiling | 8,600 | 5.2 | |
+| The cache and C1 alone | 14,200 | 3.6 | |
+| Profiling only while C2's queue is short (`Tier3DelayOn` of 1 with a high `Tier3LoadFeedback`; of 0) | 3,600 | 5.3 | 7,200 |
+| That, with C2's thresholds at a fifth | | | 6,700 |
+| That delay, with the cache | | | 8,700 |
+
+- **The cache won one series and lost the other,** and the node was ready no sooner. So a longer training did not change our verdict on it.
+- **C1 alone is the only large gain,** and its code costs 40% more for as long as the node lives. We want C1 first and C2 when there is time, and found no way to change that
+  in a running JVM. We guessed that `Tier3DelayOn` would do it, and it was worse than the defaults in every start.
+- With the defaults the compilers took 1.1 to 1.8 of the six cores throughout. In an open loop at 400 commits a second, about 0.3 of its warm capacity, such a cluster
+  landed that rate from 25 s after the kill, and operations gave up.
+- **A rehearsal before a node says that it is ready** is still not built. When all nodes are down it would spend the same cores on the same compiling, and land nothing meanwhile.
+
 ## What was left
 
 | Option | Why not |
 | --- | --- |
-| An AOT cache (JEPs 483 and 515) | We had expected most from it. It stores classes and profiles but no code, so the compilers do the same work, and the node was no sooner at its speed. Its 95 MB suit one build of the JDK, so each installation would have to train its own. Ours was trained for 35 s at a light load, and a longer training was not tried |
+| An AOT cache (JEPs 483 and 515) | We had expected most from it. It stores classes and profiles but no code, so the compilers do the same work, and the node was no sooner at its speed. Its 95 MB suit one build of the JDK, so each installation would have to train its own. |
 | Trap limits at 0, as in [set-aside/taking-over.md](set-aside/taking-over.md) | 16% more CPU at all times in our one start, and 5 to 10% there, to spare a recompilation that less inlining should halve. We did not measure a failover's recompilation again |
 | A warm-up on a catalog in memory | Not built. The work is the same tens of CPU-seconds, during which the node would serve nothing, and every test's cluster would pay or need a switch. It would leave Raft and the store cold, and teach the compiler the wrong classes for the ledger. A returning node's small first share of the tables is a warm-up on the right code |
 | More than four carrier threads for a local cluster's node | Not timed. Carriers were 36% of a node's CPU in a profile, so four suit a node of some eleven cores, which is more than it gets on a shared machine |
