@@ -1,4 +1,4 @@
-# One line at the owner
+# One rule for admission
 
 **Problem.** Two rules acted on each other. `CpuAdmission` held requests at the owner in order of arrival, and `Throttle` learnt a limit at the
 receiving node from hang-ups. Neither knew a commit from a load, so a flood of loads held up commits, and every refusal said `Retry-After: 1`.
@@ -57,6 +57,8 @@ a flood gave p99s of 1.9 to 2.5 s, from 2.1 just before it, and 8.3 s as its 3,0
 
 Returns were first spread at 1,500 a second for each core, and impatient clients then got three refusals for each answer. At 750 the model's core idled, so it is 1,000.
 The rule does not see work that queues on the storage loops or in the log. It is also more code than the two that it replaced.
+
+[The same rule now also runs at the receiving node](admission-at-entry.md), which has later figures for all of these loads.
 
 ## Not built
 

@@ -105,3 +105,13 @@ should be repeated.
 - That `FormerName`, `Parents`, `Repeats` and `Census` still took 17%, as at 6335daf. That was RocksDB, and the store's filters have removed most of it.
 - That the collector still took 12%. At this rate it takes 1 to 2.
 - That a cluster could be profiled on shared cores. At a load average over 200 it collapsed, and showed only its queues.
+
+## Beside the reference server
+
+One run each on a 32-core machine, at `2e6559b6` with [the line at the receiving node](admission-at-entry.md): 4,232 commits a second with stock clients, 9,598 with ours, and 1,875 for the
+reference server. That is 2.3 and 5.1 times, against targets of 3 and 10. Unity and Nessie were not run.
+
+**The machine stops both.** It was 70 to 82% busy, and the generator, the blob service and the nodes each took three to five cores a process. At that cost the targets need
+about 32 and 48 cores. We made no change for this, and did not find what leaves a fifth of the machine idle.
+
+At the peak, ZGC took 3.96 ms for a commit and its load where G1 took 3.83, in one run each on builds three commits apart. Both fell behind from their first second, after a rehearsal of 20 s.
