@@ -172,7 +172,7 @@ public final class Differences {
 
     private void open(String location, Consumer<AvroFile> reader) {
         try {
-            storage.read(location, reader);
+            storage.readAmongMany(location, reader);
         } catch (Refusal unreadable) {
             if (!skipsUnreadable) {
                 throw unreadable;

@@ -14,10 +14,13 @@ import org.apache.iceberg.io.FileInfo;
 public final class PacedStorage {
     private static final int FILES_AT_ONCE = 256;
     private static final int FILES_PER_LISTING = 1000;
+    private static final int CORES = Integer.getInteger(
+            "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
 
     private final Warehouse warehouse;
     private final Runnable budget;
     private final Semaphore room = new Semaphore(FILES_AT_ONCE);
+    private final Semaphore cores = new Semaphore(Math.ceilDiv(CORES, 4));
     private final LongAdder requests = new LongAdder();
     private final LongAdder deletedFiles = new LongAdder();
 
@@ -46,16 +49,21 @@ public final class PacedStorage {
     }
 
     void read(String location, Consumer<AvroFile> reader) {
-        room.acquireUninterruptibly();
-        try {
+        holding(room, () -> {
             pace();
             var _ = Reservation.apart(() -> {
                 reader.accept(AvroFile.fetch(location, warehouse));
                 return true;
             });
-        } finally {
-            room.release();
-        }
+        });
+    }
+
+    /**
+     * The same for one of many at once. Virtual threads are not preempted, so commits would queue behind all that had arrived, if
+     * more than a quarter of the cores could parse them.
+     */
+    void readAmongMany(String location, Consumer<AvroFile> parser) {
+        read(location, file -> holding(cores, () -> parser.accept(file)));
     }
 
     /** Every file in or below a directory. */
@@ -70,5 +78,14 @@ public final class PacedStorage {
 
     void countDeleted(int files) {
         deletedFiles.add(files);
+    }
+
+    private static void holding(Semaphore permits, Runnable work) {
+        permits.acquireUninterruptibly();
+        try {
+            work.run();
+        } finally {
+            permits.release();
+        }
     }
 }
