@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.ManifestWriter;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Conversions;
@@ -34,6 +36,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AppendOnlyTest extends OnOneTable {
     private static final Clearance APPENDER = new Clearance(
             List.of(), true, null, true, null, Map.of(List.of("db", NAME.name()), Clearance.Proviso.ONLY_APPENDS));
+
+    /** The place of that field in a data file, whose builder takes no negative count. */
+    private static final int RECORD_COUNT = 5;
 
     private DataFile first;
 
@@ -197,6 +202,104 @@ class AppendOnlyTest extends OnOneTable {
         assertThat(send(relisted(first)).status()).isEqualTo(200);
     }
 
+    @Test
+    void aNegativeRecordCountCannotTakeRowsOutOfACount() {
+        DataFile file = newFile();
+        StructLike fields = (StructLike) file;
+        fields.set(RECORD_COUNT, -1L);
+        assertThat(file.recordCount()).isEqualTo(-1);
+
+        assertRefused(staged(file), "negative");
+    }
+
+    @Test
+    void statisticsCannotNameAFileThatTheTableNeeds() {
+        for (String needed : Iterables.concat(List.of(first.location()), metadataFiles())) {
+            Reply reply = send(Prepared.of(table, this::append)
+                    .then(it -> setStatistics(it, needed))
+                    .request());
+
+            // A client would delete the file on a 403, so one that is known to hold rows gets a 422.
+            assertThat(reply.status()).isEqualTo(needed.equals(first.location()) ? 422 : 403);
+            assertThat(TestCatalog.text(reply)).contains("as statistics");
+        }
+    }
+
+    @Test
+    void theTablesMetadataCannotBeAddedAsData() {
+        for (String needed : metadataFiles()) {
+            DataFile file = newFile(needed);
+            assertRefused(staged(file), "as data");
+            assertThat(TestCatalog.text(send(Operation.APPEND, appendOf(file).put("branch", "side"))))
+                    .contains("ForbiddenException", "as data");
+        }
+    }
+
+    @Test
+    void aManifestCannotLieWhereItCouldLaterPassForData() throws IOException {
+        ManifestWriter<DataFile> writer =
+                ManifestFiles.write(2, table.spec(), table.io().newOutputFile(table.location() + "/data/m.avro"), null);
+        try (writer) {
+            writer.add(newFile());
+        }
+        ObjectNode request = Prepared.of(
+                        table,
+                        it -> it.newFastAppend()
+                                .appendManifest(writer.toManifestFile())
+                                .commit())
+                .request();
+
+        assertRefused(request, "as metadata");
+    }
+
+    @Test
+    void dataMayBeAvroOrShareItsDirectoryWithMetadata() {
+        for (String name : List.of("/data/a.avro", "/data/p=partition-stats-/b", "/metadata/c.parquet")) {
+            catalog.io.addFile(table.location() + name, new byte[1]);
+            TestCatalog.metadata(send(staged(newFile(table.location() + name))));
+            table.refresh();
+        }
+    }
+
+    @Test
+    void aSnapshotCannotShareAnothersManifestListThoughItMayAddNothing() {
+        ObjectNode empty = Prepared.of(
+                        table, it -> it.newFastAppend().stageOnly().commit())
+                .request();
+        ObjectNode sharing = empty.deepCopy();
+        snapshotIn(sharing).put("manifest-list", table.currentSnapshot().manifestListLocation());
+
+        assertRefused(sharing, "another snapshot");
+        TestCatalog.metadata(send(empty));
+    }
+
+    @Test
+    void aBackdatedAppendDoesNotMakeItsAncestorsExpire() {
+        ObjectNode backdated = Prepared.of(table, this::append).request();
+        snapshotIn(backdated).put("timestamp-ms", 1);
+        TestCatalog.metadata(send(backdated));
+        table.refresh();
+        append(table);
+
+        assertThat(table.expireSnapshots().expireOlderThan(2).apply()).isEmpty();
+    }
+
+    /** An engine's expiry would delete each of these with a snapshot that named it as something else. */
+    private List<String> metadataFiles() {
+        Snapshot head = table.currentSnapshot();
+        return List.of(
+                head.manifestListLocation(),
+                head.allManifests(table.io()).getFirst().path(),
+                catalog.load(NAME.name()).metadataFileLocation());
+    }
+
+    private ObjectNode staged(DataFile file) {
+        return Prepared.of(
+                        table,
+                        it -> it.newFastAppend().appendFile(file).stageOnly().commit())
+                .request();
+    }
+
     /** A snapshot whose only manifest has this entry in place of the first file's. */
     private ObjectNode relisted(DataFile file) throws IOException {
         Snapshot head = table.currentSnapshot();
@@ -223,15 +326,25 @@ class AppendOnlyTest extends OnOneTable {
     }
 
     private void setStatistics(Table of) {
+        String path = of.location() + "/metadata/" + catalog.newKey() + ".stats";
+        catalog.io.addFile(path, new byte[1]);
+        setStatistics(of, path);
+    }
+
+    private static void setStatistics(Table of, String path) {
         of.updateStatistics()
-                .setStatistics(
-                        new GenericStatisticsFile(of.currentSnapshot().snapshotId(), catalog.touch(), 1, 1, List.of()))
+                .setStatistics(new GenericStatisticsFile(of.currentSnapshot().snapshotId(), path, 1, 1, List.of()))
                 .commit();
     }
 
     private DataFile newFile() {
+        return newFile(catalog.touch());
+    }
+
+    private DataFile newFile(String path) {
         return DataFiles.builder(table.spec())
-                .withPath(catalog.touch())
+                .withPath(path)
+                .withFormat("parquet")
                 .withFileSizeInBytes(1)
                 .withMetrics(metrics(7))
                 .build();

@@ -26,6 +26,9 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
         AppendOnly limit = appendsOnly ? new AppendOnly(draft, updates()) : null;
+        if (appendsOnly) {
+            draft.forbidBackdating();
+        }
         applyInTerritory(draft, uploads);
         if (limit != null) {
             limit.requireBranchesOnlyGrew(draft);

@@ -70,10 +70,16 @@ public final class Snapshots {
 
     /**
      * Adds a snapshot as its writer built it, unless it is dated in the future. Readers who go by time would miss it and
-     * all its descendants until then, so it gets the time of its commit.
+     * all its descendants until then, so it gets the time of its commit. So does an appender's that is dated before its
+     * parent, since an expiry takes all the ancestors of a snapshot that is too old.
      */
     public void admit(Draft draft, SnapshotInfo sent, List<Manifest> list, Files files) {
         files.manifests.values().forEach(WrittenSchema::requireIds);
+        SnapshotInfo floor = draft.mayBackdate() ? null : draft.lineage().snapshot(sent.parentId());
+        if (floor != null && sent.timestampMillis() < floor.timestampMillis()) {
+            add(draft, sent.datedAt(timeOf(draft, floor)), list, files);
+            return;
+        }
         long latest = sent.timestampMillis() <= draft.timeMillis()
                 ? draft.timeMillis()
                 : timeOf(draft, draft.lineage().snapshot(sent.parentId()));

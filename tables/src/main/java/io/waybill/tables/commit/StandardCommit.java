@@ -235,6 +235,7 @@ public final class StandardCommit implements Change {
 
     @Override
     public void requireOnlyNewData(Draft draft) {
+        Updates.statisticsFiles(updates).forEach(file -> FileRole.STATISTICS.require(file, draft.definition()));
         sent.values().forEach(snapshot -> snapshot.requireOnlyNewData(draft, parentInRequest(snapshot)));
     }
 

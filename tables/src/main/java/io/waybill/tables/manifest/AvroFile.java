@@ -231,7 +231,7 @@ public final class AvroFile {
     }
 
     /** The header's fields, other than the table's schema. */
-    Map<String, String> metadata() {
+    public Map<String, String> metadata() {
         return metadata(location, source.get());
     }
 

@@ -91,6 +91,7 @@ public final class Draft {
     private boolean mainMoved;
     private boolean rebased;
     private boolean blind;
+    private boolean mayBackdate = true;
     private @Nullable String adoptedFile;
     private Function<String, List<Lineage>> tablesByUuid = _ -> List.of();
     private Function<Definition, @Nullable Grace> grace = _ -> null;
@@ -189,6 +190,15 @@ public final class Draft {
     /** Notes that the appends which it gets from now on do not depend on what the table holds. */
     public void markBlind() {
         blind = true;
+    }
+
+    /** Notes that the snapshots which it gets from now on must not be dated before their parents. */
+    public void forbidBackdating() {
+        mayBackdate = false;
+    }
+
+    public boolean mayBackdate() {
+        return mayBackdate;
     }
 
     /** Notes who commits the snapshots that it gets from now on. */

@@ -9,6 +9,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Encryption;
+import io.waybill.tables.commit.FileRole;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Requirements;
 import io.waybill.tables.commit.Snapshots;
@@ -170,7 +171,9 @@ public final class Append implements Change {
 
     /** The catalog builds its snapshot, of nothing but new data files. */
     @Override
-    public void requireOnlyNewData(Draft draft) {}
+    public void requireOnlyNewData(Draft draft) {
+        write(draft.definition()).files.added().forEach(file -> FileRole.DATA.require(file, draft.definition()));
+    }
 
     private void checkRequirements(Draft draft) {
         request.requirements().check(draft).forEach(assertion -> {

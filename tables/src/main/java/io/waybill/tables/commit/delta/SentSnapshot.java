@@ -473,6 +473,7 @@ public final class SentSnapshot {
         Delta read = inspect(draft.lineage(), parentInRequest);
         if (!Objects.equals(delta, onlyAddsData)) {
             KeptFiles.require(read, draft.definition(), manifests);
+            NewFiles.require(read, listFile.get(), draft.definition());
             onlyAddsData = delta;
         }
     }
