@@ -54,10 +54,12 @@ Rates are over the half seconds in which any collector sent a request.
 | 30 of 1,000 files | 256 | 901,905 | 69,000 | 50, 152 ms | 64, 435 ms |
 | The same | 3 | 901,980 | 59,000 | 52, 147 | 63, 334 |
 | The same | 1, as now | 901,980 | 41,000 | 55, 152 | 57, 327 |
+| The same | 1 | 901,951 | 61,000 | 61, 153 | 75, 525 |
 | 800 of one file | 1 | 72,960 | 5,300 | 55, 185 | 54, 167 |
 
-So the locks carry three times the peak. We guessed that the tail came from parsing on every carrier thread, and limited that to a quarter of them. It explained only a part. Each batch also
-has the commits in flight in its areas built again, which by arithmetic is about 1% of those in the window.
+So the locks carry three times the peak. We guessed that the tail came from parsing on every carrier thread, and limited that to a quarter of them. **These runs do not show that it helps,** since the last was the worst.
+There the slow appends came in the first seconds of a sweep, and waited in every stage, which points to the node's cores and cold code. Each batch also has the commits in flight in its areas built again, which by
+arithmetic is about 1% of those in the window. The budget counts requests, so nothing holds large snapshots to the peak's rate: counting files too is the next thing to try.
 
 **The peak's own shape, of small snapshots, reached only 5,300 files a second.** It is bound by reads and not by locks: 2.8 requests and about 0.9 ms of CPU for each expired snapshot, on cold JVMs.
 That would be 11,000 requests a second and 3.6 cores at the peak, within the default budget of three nodes. This run had ten tables on a node, which fell due in different sweeps, so it
