@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.CatalogUtil;
@@ -106,9 +107,9 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         if (!DelegatedStorage.isWanted(properties)) {
             Map<String, String> keeping = new HashMap<>(properties);
             keeping.put(DELETE_ENABLED, "false");
-            FileIO ofManaged = open(keeping);
+            Supplier<FileIO> ofManaged = new Lazy<>(() -> open(keeping));
             FileIO ofOthers = open(properties);
-            withoutDeletion = usual -> ofManaged;
+            withoutDeletion = usual -> ofManaged.get();
             return table -> ofOthers;
         }
         DelegatedStorage delegated = new DelegatedStorage(sender, paths, properties, hadoopConf);

@@ -10,6 +10,7 @@ import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpServer;
 import io.waybill.blob.BlobService;
 import io.waybill.blob.Conditions;
+import io.waybill.storage.s3.LeanS3FileIO;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -22,6 +23,7 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +71,20 @@ class LeanS3FileIOTest extends BlobServiceContract {
         assertThat(service.requests("POST") - posts).isEqualTo(2);
         assertThat(service.requests("DELETE") - deletes).isEqualTo(2);
         assertThat(io.listPrefix(root)).extracting(FileInfo::location).containsExactly(neighbour);
+    }
+
+    @Test
+    void aClientThatIsToldNotToDeleteDeletesNothing() {
+        List<String> files = List.of(write(io, root + "a", new byte[1]), write(io, root + "b", new byte[1]));
+        Map<String, String> properties = new HashMap<>(io.properties());
+        properties.put("s3.delete-enabled", "false");
+        try (LeanS3FileIO told = new LeanS3FileIO()) {
+            told.initialize(properties);
+            told.deleteFile(files.getFirst());
+            told.deleteFiles(files);
+        }
+
+        assertThat(io.listPrefix(root)).hasSize(2);
     }
 
     @Test

@@ -28,6 +28,7 @@ public final class LeanS3FileIO extends WholeFileIO {
     private static final List<byte[]> NO_BODY = List.of();
 
     private transient volatile @Nullable S3Client client;
+    private boolean deletes;
 
     public static boolean handles(String location) {
         return S3Location.hasScheme(location);
@@ -36,7 +37,9 @@ public final class LeanS3FileIO extends WholeFileIO {
     @Override
     public void initialize(Map<String, String> properties) {
         super.initialize(properties);
-        client = new S3Client(S3Settings.of(properties), MAX_FILE_BYTES);
+        S3Settings settings = S3Settings.of(properties);
+        deletes = settings.deletes();
+        client = new S3Client(settings, MAX_FILE_BYTES);
     }
 
     /**
@@ -92,12 +95,17 @@ public final class LeanS3FileIO extends WholeFileIO {
 
     @Override
     protected void delete(String location) throws IOException {
-        call(HttpMethod.DELETE, location, NO_BODY);
+        if (deletes) {
+            call(HttpMethod.DELETE, location, NO_BODY);
+        }
     }
 
     /** Sends a thousand files in one request, and one at a time those that storage does not take so. */
     @Override
     public void deleteFiles(Iterable<String> locations) {
+        if (!deletes) {
+            return;
+        }
         int failures = 0;
         for (List<String> some : Iterables.partition(locations, DeleteObjects.MAX_FILES)) {
             failures += some.stream()

@@ -32,7 +32,8 @@ record S3Settings(
         int maxWaitMs,
         int timeoutMs,
         int maxConnections,
-        boolean hedge) {
+        boolean hedge,
+        boolean deletes) {
 
     private static final Set<String> KNOWN = Set.of(
             "client.region",
@@ -52,7 +53,8 @@ record S3Settings(
             "s3.retry.max-wait-ms",
             "s3.timeout-ms",
             "s3.max-connections",
-            "s3.hedge");
+            "s3.hedge",
+            "s3.delete-enabled");
     private static final Map<String, String> ENCRYPTIONS =
             Map.of("s3", "AES256", "kms", "aws:kms", "dsse-kms", "aws:kms:dsse");
 
@@ -71,7 +73,8 @@ record S3Settings(
                 number(properties, "s3.retry.max-wait-ms", 1000, 1),
                 number(properties, "s3.timeout-ms", 5000, 1),
                 number(properties, "s3.max-connections", 2048, 1),
-                flag(properties, "s3.hedge", true));
+                flag(properties, "s3.hedge", true),
+                flag(properties, "s3.delete-enabled", true));
     }
 
     /** Only who the node is, and where. Its other properties may be those of another FileIO. */
