@@ -103,3 +103,7 @@ run has three bursts. That is a guess at the cause. Whoever replaces the deleter
 
 **Unexplained:** one batch of 250 seeds with `RUNS,REFS`, on a 2 GB heap and a build between two commits, never ended. It used 20 minutes of CPU, and
 gave no thread dump. It may have been a loop or a full heap. A later batch of 400 such seeds ended.
+
+It may have been this. Seed 364 with `MANAGED,REFS,BACKUPS,DELETES`, on `6754631` with `fffdb8f`, also never ended. A commit's draft lacked a census that the table's rows had, so none
+was taken, and the commit tried again at once. The draft's ancestry had a hole that the rows did not, which we take for a queue that another node had overtaken. A real node would spin until that queue heard its verdict,
+but simulated time stands still while anything runs. Such a try now waits a millisecond, as a superseded one does, and that seed ends. No test of its own holds the race open.

@@ -320,6 +320,8 @@ public final class Pipeline {
                 }
             } catch (Census.Missing missing) {
                 censuses.supply(missing);
+                // A draft on an overtaken queue can miss a census that the table has, until that queue hears of it.
+                platform.after(Duration.ofMillis(1)).join();
             } catch (Superseded | FileCheck.FailedLate _) {
                 // Steps that are queued on that version have yet to hear of it.
                 platform.after(Duration.ofMillis(1)).join();
