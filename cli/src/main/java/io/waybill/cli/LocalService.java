@@ -102,12 +102,20 @@ public final class LocalService {
 
     /** A planned stop. */
     public void stop() {
-        process.stop();
+        end(process::stop);
     }
 
     /** A crash. */
     public void kill() {
-        process.kill();
+        end(process::kill);
+    }
+
+    /** On a busy machine a process can hold its ports for seconds after it seems to have gone. */
+    private void end(Runnable how) {
+        if (isRunning()) {
+            how.run();
+            Await.until(TIME_TO_START, () -> ports.stream().allMatch(Ports::isFree));
+        }
     }
 
     public void pause() {
