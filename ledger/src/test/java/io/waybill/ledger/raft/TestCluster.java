@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -358,9 +359,14 @@ public final class TestCluster implements AutoCloseable {
 
     void assertReplicasAgree() {
         awaitReady();
-        Map<String, String> hashes = node(leader()).replicaHashes();
-        assertThat(hashes).containsOnlyKeys(ids());
-        assertThat(Set.copyOf(hashes.values())).hasSize(1);
+        // A node that is slow to hash is left out, so all are asked again. They must agree each time.
+        List<Set<String>> seen = new ArrayList<>();
+        await().until(() -> {
+            Map<String, String> hashes = node(leader()).replicaHashes();
+            seen.add(Set.copyOf(hashes.values()));
+            return hashes.keySet().equals(Set.copyOf(ids()));
+        });
+        assertThat(seen).allSatisfy(hashes -> assertThat(hashes).hasSizeLessThan(2));
     }
 
     static void delete(Path directory) throws IOException {
