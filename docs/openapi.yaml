@@ -793,6 +793,7 @@ components:
               live: { type: boolean, description: Tables are owned by the live nodes. }
               weight: { type: integer, minimum: 0, maximum: 100, description: A live node owns tables in proportion to it. }
               delay-ms: { type: integer, minimum: 0, description: "How long the node's dry run of a commit takes, or 0 if that is not known." }
+              zone: { type: string, description: Absent if the node has none. }
 
     Error:
       type: object

@@ -9,6 +9,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.ClusterFormat;
+import io.waybill.catalog.MemberZones;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -84,6 +85,7 @@ public final class Node implements AutoCloseable {
     private final @Nullable Certificates certificates;
     private final @Nullable AuditLog audit;
     private final Duration stopDelay;
+    private final String zone;
     private final FileIO storage;
     private final ArchiveLocation archive;
     private final StorageProbe storageProbe;
@@ -113,6 +115,7 @@ public final class Node implements AutoCloseable {
         Mechanism mechanism =
                 credentials.mechanism(this::deleteForEngine, security.uriOf(config.self()), seams.clock());
         stopDelay = config.duration(Option.STOP_DELAY);
+        zone = config.zone();
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
         archive = new ArchiveLocation(config);
@@ -258,6 +261,7 @@ public final class Node implements AutoCloseable {
                         storageProbe::silence,
                         raft::archiveLag,
                         security::uriOf,
+                        liveness::topology,
                         metrics,
                         vitals,
                         liveness::owns,
@@ -286,8 +290,9 @@ public final class Node implements AutoCloseable {
             certificates.watch(listener::present);
         }
         storageProbe.start();
+        readZones();
         liveness.start();
-        repeat(NEGOTIATION_PAUSE, this::negotiateFormat);
+        repeat(NEGOTIATION_PAUSE, this::introduce);
         Stream.of(Chore.values()).forEach(chore -> repeat(SWEEP_PAUSE, () -> catalog.sweep(chore, liveness::owns)));
         // The others are about to hand this node's tables back, so it cannot wait for a pause to pass.
         repeatFromTheStart(() -> catalog.standBy(liveness::isFirstOrNextOwner));
@@ -323,11 +328,13 @@ public final class Node implements AutoCloseable {
         storage.deleteFile(location);
     }
 
-    private void negotiateFormat() {
+    /** Tells the cluster which formats this node knows, and where it is. */
+    private void introduce() {
         try {
             format.negotiate(memberIds());
+            MemberZones.declare(raft, config.id(), zone);
         } catch (UnavailableException e) {
-            LOG.debug("The cluster's format is left for the next try", e);
+            LOG.debug("The cluster's format and this node's zone are left for the next try", e);
         }
     }
 
@@ -335,8 +342,13 @@ public final class Node implements AutoCloseable {
     private CompletableFuture<Void> catchUp() {
         return raft.sync()
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
+                .thenRun(this::readZones)
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> access.agreeWithCluster());
+    }
+
+    private void readZones() {
+        liveness.setTopology(MemberZones.read(raft.rows(), memberIds()));
     }
 
     private void release() {

@@ -33,6 +33,7 @@ public final class NodeConfig {
     private static final String CLIENT = "client.";
     private static final Pattern NOT_LITERAL = Pattern.compile("^([\"']).*\\1$|^~/|\\s#|\\uFFFD");
     private static final Pattern PROTECTING = Pattern.compile("(auth|tls|audit)\\..*");
+    private static final Pattern ZONE = Pattern.compile("[\\w.-]{0,63}");
     private static final Pattern SIZE = Pattern.compile("(?i)(\\d{1,12}) ?([KMG]?)B");
     private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) ?(ms|s|m|h)");
     private static final Map<String, ChronoUnit> TIME_UNITS =
@@ -115,6 +116,12 @@ public final class NodeConfig {
 
     public String id() {
         return text(Option.NODE_ID);
+    }
+
+    /** Empty if the node has none. */
+    String zone() {
+        return matching(Option.NODE_ZONE, ZONE, "up to 63 letters, digits, '.', '_' or '-'")
+                .group();
     }
 
     public Path dataDirectory() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 enum Option {
     NODE_ID("node.id", null),
     NODE_ADDRESS("node.address", ""),
+    NODE_ZONE("node.zone", ""),
     DATA_DIR("data.dir", null),
     MEMBERS("members", null),
     WAREHOUSE("warehouse", null),

@@ -3,6 +3,7 @@ package io.waybill.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -11,10 +12,14 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "cluster", description = "Check the cluster's health, or move its leader.")
 public final class ClusterCommands {
-    @Command(description = "Show each node's role, state and lag. Fails unless all are ready.")
+    @Command(
+            description =
+                    "Show each node's role, state and lag, and warn if a zone could not be lost. Fails unless all are ready.")
     void status(@Mixin Remote remote) {
-        JsonNode nodes = remote.client().get("/v1/admin/overview").path("nodes");
-        remote.table(nodes, "id", "uri", "role", "term", "applied", "lag", "archive-lag-seconds", "state");
+        NodeClient client = remote.client();
+        JsonNode nodes = client.get("/v1/admin/overview").path("nodes");
+        remote.nodeTable(nodes, "id", "uri", "role", "term", "applied", "lag", "archive-lag-seconds", "state");
+        ZoneLayout.of(client.get("/v1/nodes")).warnings().forEach(warning -> remote.progress("Warning: " + warning));
         if (!nodes.valueStream().allMatch(node -> node.path("state").asText().equals("ready"))) {
             throw new Failure("Not every node is ready.");
         }

@@ -1,6 +1,7 @@
 package io.waybill.cli.admin;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -12,7 +13,7 @@ public final class MemberCommands {
 
     @Command(description = "List the members.")
     void list(@Mixin Remote remote) {
-        remote.table(
+        remote.nodeTable(
                 remote.client().get("/v1/nodes").path("nodes"), "id", "uri", "voter", "live", "weight", "delay-ms");
     }
 
@@ -34,11 +35,18 @@ public final class MemberCommands {
         remote.done("Removed " + id + ".");
     }
 
-    @Command(description = "Give a member's place to a running node, once that has caught up.")
+    @Command(
+            description = {
+                "Give a member's place to a running node, once that has caught up.",
+                "If none is named, a voter's goes to a live non-voter in its zone, or in a zone with fewer voters."
+            })
     void replace(
             @Mixin Remote remote,
             @Parameters(paramLabel = "OLD_ID") String id,
-            @Parameters(paramLabel = MEMBER) String member) {
+            @Parameters(paramLabel = MEMBER, arity = "0..1") @Nullable String named) {
+        String member = named != null
+                ? named
+                : ZoneLayout.of(remote.client().get("/v1/nodes")).successorOf(id);
         remote.patientClient().post(path(id) + "/replace", Map.of("member", member));
         remote.done("Replaced " + id + " with " + member + ".");
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ObjectArrays;
 import io.waybill.cli.Terminal;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -38,6 +39,11 @@ class Output {
         rows.forEach(row -> lines.add(
                 Stream.of(fields).map(field -> text(field, row.path(field))).toList()));
         print(rows, lines);
+    }
+
+    /** Prints a table of nodes, with a last column for their zones if any has one. */
+    void nodeTable(JsonNode nodes, String... fields) {
+        table(nodes, nodes.findValue("zone") == null ? fields : ObjectArrays.concat(fields, "zone"));
     }
 
     /** Prints a result that people read as a line of totals, and a table if it has rows. */

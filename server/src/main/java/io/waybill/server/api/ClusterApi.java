@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,7 +70,7 @@ public final class ClusterApi {
                         call -> ledger.membership().promote(id(call))),
                 change(
                         "POST /v1/admin/members/{id}/replace",
-                        call -> ledger.membership().replace(id(call), member(call))));
+                        call -> ledger.membership().replace(id(call), successor(call))));
     }
 
     /**
@@ -123,13 +124,14 @@ public final class ClusterApi {
         ObjectNode body = object().put("cluster", ledger.cluster()).put("leader", status.leader());
         ArrayNode nodes = body.putArray("nodes");
         for (Member member : status.roster().all()) {
-            nodes.addObject()
+            ObjectNode node = nodes.addObject()
                     .put("id", member.id())
                     .put("uri", uriOf.apply(member).toString())
                     .put("voter", status.roster().voters().contains(member))
                     .put("live", liveness.live().contains(member.id()))
                     .put("weight", liveness.weight(member.id()))
                     .put("delay-ms", liveness.delay(member.id()).toMillis());
+            Optional.ofNullable(liveness.topology().zones().get(member.id())).ifPresent(zone -> node.put("zone", zone));
         }
         return Reply.json(body);
     }
@@ -171,6 +173,11 @@ public final class ClusterApi {
 
     private static String id(Call call) {
         return call.variable("id");
+    }
+
+    /** A node that is a member already can be named by its id alone. */
+    private Member successor(Call call) {
+        return ledger.status().roster().find(call.field("member")).orElseGet(() -> member(call));
     }
 
     private static Member member(Call call) {

@@ -2,6 +2,7 @@ package io.waybill.server.metrics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -9,6 +10,7 @@ import com.google.common.collect.Maps;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftStatus;
+import io.waybill.protocol.Topology;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Threads;
 import io.waybill.server.metrics.Rates.Second;
@@ -49,6 +51,7 @@ public final class Overview {
     private final Supplier<Duration> storageSilence;
     private final Supplier<Optional<Duration>> archiveLag;
     private final Function<Member, URI> uriOf;
+    private final Supplier<Topology> topology;
     private final Metrics metrics;
     private final Vitals vitals;
     private final Predicate<TableIdentifier> owns;
@@ -75,6 +78,10 @@ public final class Overview {
     record NodeView(
             String id,
             URI uri,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String zone,
+
             String role,
             String state,
             @Nullable Long term,
@@ -94,6 +101,7 @@ public final class Overview {
             Supplier<Duration> storageSilence,
             Supplier<Optional<Duration>> archiveLag,
             Function<Member, URI> uriOf,
+            Supplier<Topology> topology,
             Metrics metrics,
             Vitals vitals,
             Predicate<TableIdentifier> owns,
@@ -104,6 +112,7 @@ public final class Overview {
         this.storageSilence = storageSilence;
         this.archiveLag = archiveLag;
         this.uriOf = uriOf;
+        this.topology = topology;
         this.metrics = metrics;
         this.vitals = vitals;
         this.owns = owns;
@@ -185,13 +194,15 @@ public final class Overview {
         String seat = status.roster().voters().contains(member) ? "voter" : "non-voter";
         String role = member.id().equals(status.leader()) ? "leader" : seat;
         URI uri = uriOf.apply(member);
+        String zone = topology.get().zones().get(member.id());
         if (report == null) {
-            return new NodeView(member.id(), uri, role, "unreachable", null, null, null, null, null);
+            return new NodeView(member.id(), uri, zone, role, "unreachable", null, null, null, null, null);
         }
         long lag = Math.max(0, furthest - report.applied());
         return new NodeView(
                 member.id(),
                 uri,
+                zone,
                 role,
                 report.state(),
                 report.term(),

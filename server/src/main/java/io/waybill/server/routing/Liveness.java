@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
-import io.waybill.protocol.Ownership;
+import io.waybill.protocol.Topology;
 import io.waybill.server.routing.FailureDetector.State;
 import java.time.Duration;
 import java.util.Collections;
@@ -67,6 +67,7 @@ public final class Liveness implements AutoCloseable {
     private final Supplier<Set<String>> members;
     private final Messenger messenger;
     private volatile Set<String> live = Set.of();
+    private volatile Topology topology = Topology.UNKNOWN;
     private volatile State state = State.WAITING;
     private volatile Load load = Load.NEW;
     private volatile boolean leaving;
@@ -126,6 +127,14 @@ public final class Liveness implements AutoCloseable {
         return live;
     }
 
+    public Topology topology() {
+        return topology;
+    }
+
+    public void setTopology(Topology topology) {
+        this.topology = topology;
+    }
+
     public int weight(String id) {
         return loadOf(id).weight();
     }
@@ -137,7 +146,11 @@ public final class Liveness implements AutoCloseable {
 
     public boolean owns(TableIdentifier table) {
         Set<String> nodes = live;
-        return !nodes.isEmpty() && Ownership.ownerOf(table, nodes, this::weight).equals(self);
+        return !nodes.isEmpty() && ownerOf(table, nodes).equals(self);
+    }
+
+    String ownerOf(TableIdentifier table, Set<String> candidates) {
+        return topology.ownerOf(table, candidates, this::weight);
     }
 
     /**
@@ -147,7 +160,7 @@ public final class Liveness implements AutoCloseable {
     public boolean isFirstOrNextOwner(TableIdentifier table) {
         Set<String> nodes = new HashSet<>(members.get());
         for (int rank = 0; rank < 2 && nodes.contains(self); rank++) {
-            String owner = Ownership.ownerOf(table, nodes);
+            String owner = topology.ownerOf(table, nodes);
             if (owner.equals(self)) {
                 return true;
             }

@@ -7,7 +7,6 @@ import io.waybill.catalog.Request;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Messenger.Kind;
 import io.waybill.ledger.UnavailableException;
-import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.BufferLimiter;
 import io.waybill.server.http.Threads;
@@ -72,7 +71,7 @@ public final class Router {
         if (candidates.isEmpty()) {
             return catalog.enter(request);
         }
-        String owner = table == null ? nearest(candidates) : Ownership.ownerOf(table, candidates, liveness::weight);
+        String owner = table == null ? nearest(candidates) : liveness.ownerOf(table, candidates);
         Peer peer = liveness.peer(owner);
         CompletableFuture<Reply> first = peer == null
                 ? liveness.servedHere.add(catalog.enter(request))
