@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 
 from pyiceberg.catalog.rest import _RETRY_ARGS, Endpoints, RestCatalog, TableResponse
 from pyiceberg.catalog.rest.response import _handle_non_200_response
-from pyiceberg.exceptions import CommitFailedException, NoSuchTableError
+from pyiceberg.exceptions import CommitFailedException, NoSuchTableError, RESTError
 from pyiceberg.io import FileIO, load_file_io
 from pyiceberg.manifest import DataFile
 from pyiceberg.partitioning import PartitionSpec
@@ -36,7 +36,7 @@ from tenacity import retry
 from waybill import append
 from waybill.branches import asserting_refs, without_idle_rollback
 from waybill.events import CursorExpiredError, Events
-from waybill.resender import Patience, rebasing, resend_through, stating
+from waybill.resender import Patience, Resender, rebasing, resend_through, stating
 from waybill.transaction import STEPS, WRITER, WaybillCreateTransaction, WaybillTransaction
 from waybill.version import Version
 
@@ -290,6 +290,8 @@ class WaybillCatalog(RestCatalog):
     def __init__(self, name: str, **properties: str) -> None:
         self._nodes = [_node(text) for text in properties.get("uri", "").split(",")]
         super().__init__(name, **{**properties, "uri": self._nodes[0]})
+        if zone := properties.get("waybill.zone", "").strip():
+            self._prefer(zone)
 
     def create_table_transaction(self, *arguments: Any, **options: Any) -> CreateTableTransaction:
         table = super().create_table_transaction(*arguments, **options)._table
@@ -329,6 +331,14 @@ class WaybillCatalog(RestCatalog):
             lambda query: self._call("GET", self.url("events"), {410: CursorExpiredError}, params={**scope, **query}),
             Patience.of(self.properties).timeout / 2,
         )
+
+    def _prefer(self, zone: str) -> None:
+        """Any node gives the same answers, so a caller that may not list them does without."""
+        resender = self._session.get_adapter(self._nodes[0] + "/")
+        assert isinstance(resender, Resender)
+        with suppress(RESTError):
+            nodes = self._call("GET", f"{self._nodes[0]}/v1/nodes", {})["nodes"]
+            resender.prefer({_node(node["uri"]) for node in nodes if node.get("zone") == zone})
 
     def _table_name(self, identifier: str | Identifier) -> Identifier:
         name = self.identifier_to_tuple(identifier)

@@ -10,7 +10,7 @@ import re
 import secrets
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from contextlib import contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass
@@ -29,6 +29,7 @@ INTENT = "Waybill-Intent"
 
 _POSTS_THAT_READ = ("/v1/oauth/", "/v1/tables/load")
 _OUTSIDE_TIMEOUT = 30
+_RETURN_AFTER = 60
 _SIGNER = re.compile(r"^/v1/namespaces/[^/]+/tables/[^/]+/sign(\?|$)")
 _MAX_INTENT_LENGTH = 512
 _log = logging.getLogger("waybill")
@@ -109,10 +110,13 @@ class ForkSafeAdapter(HTTPAdapter):
 
 
 class Resender(ForkSafeAdapter):
-    """Takes a session's requests to any node, and stays with whichever node last answered."""
+    """Takes a session's requests to any node, and stays with whichever node last answered.
+
+    If that is not one of the nodes that it prefers, it tries one of those again once a minute.
+    """
 
     # What requests pickles.
-    __attrs__ = [*HTTPAdapter.__attrs__, "_session", "_nodes", "_patience", "_current"]  # noqa: RUF012
+    __attrs__ = [*HTTPAdapter.__attrs__, "_session", "_nodes", "_patience", "_current", "_near", "_left_at"]  # noqa: RUF012
 
     def __init__(self, session: Session, nodes: list[str], patience: Patience) -> None:
         super().__init__()
@@ -120,6 +124,13 @@ class Resender(ForkSafeAdapter):
         self._nodes = nodes
         self._patience = patience
         self._current = random.randrange(len(nodes))
+        self._near: list[int] = []
+        self._left_at = 0.0
+
+    def prefer(self, nodes: Collection[str]) -> None:
+        """Turns to one of these, if any is among its nodes."""
+        self._near = [index for index, node in enumerate(self._nodes) if node in nodes]
+        self._left_at = 0.0
 
     def send(self, request: PreparedRequest, *args: Any, **options: Any) -> Response:
         url = str(request.url)
@@ -134,6 +145,8 @@ class Resender(ForkSafeAdapter):
             request.headers["Waybill-Rebase"] = "true" if _rebase.get() else "false"
             if _steps.get():
                 request.headers[INTENT] = _steps.get()[:_MAX_INTENT_LENGTH]
+        if self._near and self._current not in self._near and abs(time.time() - self._left_at) > _RETURN_AFTER:
+            self._current = random.choice(self._near)
         start = time.monotonic()
         deadline = start + (self._patience.commit_deadline if is_change else self._patience.read_deadline)
         unanswered = 0
@@ -164,9 +177,15 @@ class Resender(ForkSafeAdapter):
             if isinstance(answer, Response) and answer.status_code == 429:
                 time.sleep(_retry_after(answer) * random.uniform(1, 1.5))
             else:
-                self._current = (index + 1) % len(self._nodes)
+                self._leave(index, stay_near=unanswered == 0)
                 unanswered += 1
                 time.sleep(random.uniform(0, min(0.05 + (time.monotonic() - start) / 10, 2)))
+
+    def _leave(self, index: int, stay_near: bool) -> None:
+        """Only a request's first resend looks for a preferred node, since their whole zone may have failed."""
+        near = [other for other in self._near if other != index]
+        self._current = random.choice(near) if near and stay_near else (index + 1) % len(self._nodes)
+        self._left_at = time.time()
 
     def _require_same_steps(self, repeat: PreparedRequest, args: tuple[Any, ...], options: dict[str, Any]) -> None:
         """An earlier release takes any change under a landed number for its repeat, and keeps no intent."""

@@ -25,7 +25,7 @@ public final class Connection implements Closeable {
 
     private Connection(List<URI> seeds, Map<String, String> properties) {
         http = new HttpTransport(properties);
-        nodes = new Nodes(seeds, http);
+        nodes = new Nodes(seeds, properties.getOrDefault("waybill.zone", "").strip(), http);
         versions = Caffeine.newBuilder()
                 .maximumWeight(PropertyUtil.propertyAsLong(properties, "waybill.cache-bytes", 64 << 20))
                 .weigher((TableIdentifier table, Version version) -> version.bytes())

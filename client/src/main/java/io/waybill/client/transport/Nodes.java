@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.Topology;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
@@ -57,6 +60,7 @@ public final class Nodes {
     }
 
     private final List<URI> seeds;
+    private final String zone;
     private final Transport transport;
     private final Map<URI, Probe> probes = new ConcurrentHashMap<>();
     private final Set<URI> failed = ConcurrentHashMap.newKeySet();
@@ -65,11 +69,18 @@ public final class Nodes {
     private final Map<URI, String> clustersOfSeeds = new HashMap<>();
     private volatile @Nullable String cluster;
     private volatile Map<String, URI> live = Map.of();
+    private volatile Topology topology = Topology.UNKNOWN;
     private volatile Set<URI> givenUp = Set.of();
     private volatile Map<String, Integer> weights = Map.of();
     private volatile Map<String, String> credentials = Map.of();
 
     public Nodes(List<URI> seeds, Transport transport) {
+        this(seeds, "", transport);
+    }
+
+    /** @param zone where this process runs, or empty if that is not known */
+    public Nodes(List<URI> seeds, String zone, Transport transport) {
+        this.zone = zone;
         this.seeds = List.copyOf(seeds);
         this.transport = transport;
     }
@@ -84,8 +95,17 @@ public final class Nodes {
         return known == null ? call : call.with(Map.of(Headers.CLUSTER, known));
     }
 
-    /** The table's owner, or else any node that serves; not {@code other}, if there is a choice. */
+    /** The table's owner, or without a table a node that serves, in our zone if possible; not {@code other}, if there is a choice. */
     URI pick(@Nullable TableIdentifier table, @Nullable URI other) {
+        return choose(
+                other,
+                ids -> table != null
+                        ? topology.ownerOf(table, ids, this::weight)
+                        : byLot(topology.nearest(zone, ids, this::weight)));
+    }
+
+    /** Applies a rule to the ids of the nodes that serve. If there are none, any address may do. */
+    private URI choose(@Nullable URI other, Function<Collection<String>, String> rule) {
         Map<String, URI> usable = live;
         if (other != null || !failed.isEmpty()) {
             usable = new HashMap<>(usable);
@@ -99,11 +119,14 @@ public final class Nodes {
                     known.stream().filter(node -> !failed.contains(node)).toList();
             return anyOf(!hopeful.isEmpty() ? hopeful : !known.isEmpty() ? known : seeds);
         }
-        // A name that is drawn by lot spreads the calls without a table by the nodes' weights too.
-        TableIdentifier name = table != null
-                ? table
-                : TableIdentifier.of("t" + ThreadLocalRandom.current().nextInt());
-        return usable.getOrDefault(Ownership.ownerOf(name, usable.keySet(), this::weight), seeds.get(0));
+        return usable.getOrDefault(rule.apply(usable.keySet()), seeds.get(0));
+    }
+
+    /** The owner of a random name, so that each node's chance follows its weight. */
+    private String byLot(Collection<String> ids) {
+        TableIdentifier name =
+                TableIdentifier.of("t" + ThreadLocalRandom.current().nextInt());
+        return Ownership.ownerOf(name, ids, this::weight);
     }
 
     /**
@@ -150,7 +173,7 @@ public final class Nodes {
         var unused = serves(node);
     }
 
-    /** A flooded node is slow to answer probes too, and leaving it would add to the flood. So its peers are asked. */
+    /** A flooded node is slow to answer probes too, and leaving it would add to the flood. So its peers are asked, in every zone, since ours may be the one that has failed. */
     private CompletableFuture<Boolean> isBetterLeft(URI node) {
         Long success = lastSuccessNanos.get(node);
         if (success != null && System.nanoTime() - success < 2 * WATCH_EVERY.toNanos()) {
@@ -159,7 +182,7 @@ public final class Nodes {
         return serves(node)
                 .copy()
                 .completeOnTimeout(false, WATCH_EVERY.toMillis(), MILLISECONDS)
-                .thenCompose(serves -> serves ? completedFuture(false) : serves(pick(null, node)))
+                .thenCompose(serves -> serves ? completedFuture(false) : serves(choose(node, this::byLot)))
                 .thenApply(anotherServes -> anotherServes && (failed.contains(node) || givenUp.contains(node)));
     }
 
@@ -223,8 +246,12 @@ public final class Nodes {
         Map<String, URI> members = new HashMap<>();
         Map<String, Integer> asked = new HashMap<>();
         Set<URI> others = new HashSet<>();
+        Map<String, String> zones = new HashMap<>();
         for (JsonNode node : view.path("nodes")) {
             URI uri = URI.create(RESTUtil.stripTrailingSlash(node.path("uri").asText()));
+            if (node.hasNonNull("zone")) {
+                zones.put(node.path("id").asText(), node.path("zone").asText());
+            }
             if (node.path("live").asBoolean()) {
                 members.put(node.path("id").asText(), uri);
                 asked.put(node.path("id").asText(), node.path("weight").asInt(Ownership.FULL_WEIGHT));
@@ -235,6 +262,7 @@ public final class Nodes {
         if (!asked.isEmpty() && Collections.max(asked.values()) == 0) {
             return false;
         }
+        topology = new Topology(Set.copyOf(view.path("nodes").findValuesAsText("id")), zones);
         givenUp = others;
         live = members;
         weights = asked;

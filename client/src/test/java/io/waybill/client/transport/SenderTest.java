@@ -60,6 +60,7 @@ class SenderTest {
         volatile boolean justWoken;
         volatile boolean secured;
         volatile String cluster = "first";
+        volatile String zone = id;
         volatile int weight = Ownership.FULL_WEIGHT;
 
         FakeNode() throws IOException {
@@ -71,12 +72,13 @@ class SenderTest {
                     return;
                 }
                 String members = nodes.stream()
-                        .map(node -> "{\"id\":\"%s\",\"uri\":\"%s\",\"live\":%s,\"weight\":%s}"
+                        .map(node -> "{\"id\":\"%s\",\"uri\":\"%s\",\"live\":%s,\"weight\":%s,\"zone\":\"%s\"}"
                                 .formatted(
                                         node.id,
                                         node.uri,
                                         justWoken ? node == this : node.live,
-                                        justWoken ? 0 : node.weight))
+                                        justWoken ? 0 : node.weight,
+                                        node.zone))
                         .collect(joining(","));
                 reply(
                         exchange,
@@ -108,9 +110,7 @@ class SenderTest {
         owner = nodes.get(Integer.parseInt(
                 Ownership.ownerOf(TABLE, List.of("n0", "n1", "n2")).substring(1)));
         URI seed = nodes.get((nodes.indexOf(owner) + 1) % 3).uri;
-        var patient = new RetryPolicy.Persistent(HOUR, HOUR, HOUR);
-        sender = new Sender(new Nodes(List.of(seed), http), http, patient, Map.of(), AuthSession.EMPTY, new Login());
-        sendUntilTheOwnerAnswers();
+        start(new Nodes(List.of(seed), http));
         keys.clear();
     }
 
@@ -142,6 +142,49 @@ class SenderTest {
         owner.changesHeld = new CompletableFuture<>();
         owner.justWoken = true;
         assertThat(sender.send(CHANGE).text()).isNotEqualTo(owner.id);
+    }
+
+    @Test
+    void aCallWithoutATableStaysInItsZoneUntilThatFails() {
+        FakeNode near = nodes.get((nodes.indexOf(owner) + 2) % 3);
+        startAgainIn(near.zone);
+        Call anyNodeWillDo = Call.get("v1/change", null);
+
+        for (int i = 0; i < 30; i++) {
+            assertThat(sender.send(anyNodeWillDo).text()).isEqualTo(near.id);
+        }
+        near.server.stop(0);
+        assertThat(sender.send(anyNodeWillDo).text()).isNotEqualTo(near.id);
+    }
+
+    @Test
+    void followsADeadOwnersTableToAnotherZone() {
+        List<String> others = nodes.stream()
+                .filter(node -> node != owner)
+                .map(node -> node.id)
+                .toList();
+        FakeNode neighbour =
+                nodes.get(Integer.parseInt(Ownership.ownerOf(TABLE, others).substring(1)));
+        neighbour.zone = owner.zone;
+        owner.live = false;
+        owner = nodes.stream()
+                .filter(node -> node.live && node != neighbour)
+                .findAny()
+                .orElseThrow();
+
+        start(new Nodes(List.of(neighbour.uri), http));
+
+        assertThat(sender.nodes().pick(TABLE, null)).isEqualTo(owner.uri);
+    }
+
+    private void startAgainIn(String zone) {
+        start(new Nodes(sender.nodes().seeds(), zone, http));
+    }
+
+    private void start(Nodes known) {
+        var patient = new RetryPolicy.Persistent(HOUR, HOUR, HOUR);
+        sender = new Sender(known, http, patient, Map.of(), AuthSession.EMPTY, new Login());
+        sendUntilTheOwnerAnswers();
     }
 
     @Test
