@@ -34,6 +34,7 @@ public final class ClusterPlan {
     private @Nullable Ports ports;
     private int nodes = 3;
     private int voters;
+    private int zones;
     private boolean tethered = true;
 
     ClusterPlan(Path dir) {
@@ -49,6 +50,7 @@ public final class ClusterPlan {
             ports = new Ports(existing.port());
             nodes = existing.nodes().size();
             voters = existing.voters();
+            zones = existing.zones();
         }
     }
 
@@ -63,6 +65,15 @@ public final class ClusterPlan {
 
     public ClusterPlan voters(int count) {
         voters = count;
+        return this;
+    }
+
+    /** Deals the nodes over zones z1, z2 and so on in turn, which spreads the voters too. With 0 they have none. */
+    public ClusterPlan zones(int count) {
+        if (count < 0 || count > Ports.MAX_NODES) {
+            throw new Failure.Usage("A local cluster has 0 to " + Ports.MAX_NODES + " zones, not " + count + ".");
+        }
+        zones = count;
         return this;
     }
 
@@ -166,6 +177,14 @@ public final class ClusterPlan {
         return voters > 0 ? voters : nodes == 5 ? 5 : Math.min(nodes, 3);
     }
 
+    int zoneCount() {
+        return zones;
+    }
+
+    String zone(int number) {
+        return zones == 0 ? "" : "z" + ((number - 1) % zones + 1);
+    }
+
     String member(int number) {
         return "n" + number + "=" + address(number);
     }
@@ -197,6 +216,9 @@ public final class ClusterPlan {
                 IntStream.rangeClosed(1, voterCount()).mapToObj(this::member).collect(joining(",")));
         if (number > voterCount()) {
             properties.put("node.address", address(number));
+        }
+        if (zones > 0) {
+            properties.put("node.zone", zone(number));
         }
         storageProperties().forEach((key, value) -> {
             properties.put("storage." + key, value);

@@ -111,8 +111,26 @@ public final class LocalCluster implements AutoCloseable {
         return List.copyOf(nodes);
     }
 
+    /** The nodes that voted at first. */
+    public List<LocalService> founders() {
+        return nodes().subList(0, plan.voterCount());
+    }
+
     public LocalService node(String id) {
         return find(id).orElseThrow(() -> new IllegalArgumentException("No node " + id));
+    }
+
+    /** Empty in a cluster without zones. */
+    public String zoneOf(LocalService node) {
+        return plan.zone(nodes.indexOf(node) + 1);
+    }
+
+    /** A node and all others of its zone. Without zones, each node stands alone. */
+    public List<LocalService> zoneAround(LocalService node) {
+        String zone = zoneOf(node);
+        return zone.isEmpty()
+                ? List.of(node)
+                : nodes.stream().filter(other -> zoneOf(other).equals(zone)).toList();
     }
 
     public LocalService blob() {
@@ -207,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void save() {
-        ClusterFile.of(this, plan.voterCount()).write(dir());
+        ClusterFile.of(this, plan.voterCount(), plan.zoneCount()).write(dir());
     }
 
     private List<LocalService> services() {

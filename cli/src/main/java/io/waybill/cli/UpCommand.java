@@ -23,6 +23,9 @@ final class UpCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "How many nodes. Default: 3, or those it has.")
     private @Nullable Integer nodes;
 
+    @Option(names = "--zones", paramLabel = "N", description = "Over how many zones. Default: none, or those it has.")
+    private @Nullable Integer zones;
+
     @Option(names = "--port", description = "The first of 100 ports. Default: 8181, or the one it has.")
     private @Nullable Integer port;
 
@@ -69,6 +72,9 @@ final class UpCommand implements Callable<Integer> {
         }
         if (nodes != null) {
             plan.nodes(nodes);
+        }
+        if (zones != null) {
+            plan.zones(zones);
         }
         return detach ? plan.detached() : plan;
     }

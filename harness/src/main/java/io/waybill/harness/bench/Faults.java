@@ -16,6 +16,8 @@ import io.waybill.protocol.Ownership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Injects a workload's faults into a local cluster, each at its time. */
 record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
@@ -24,56 +26,82 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
 
     List<Outage> inject(Workload workload, RunClock clock) {
         double endSeconds = workload.durationSeconds();
-        List<String> ids = cluster.nodes().stream().map(LocalService::id).toList();
         List<Outage> outages = new ArrayList<>();
         for (Fault fault : workload.faults()) {
             clock.sleepUntil(micros(fault.atSeconds()) - LOOK_AHEAD_MICROS);
-            LocalService victim = victim(fault.target(), ids);
+            List<LocalService> victims = victims(fault.target());
             clock.sleepUntil(micros(fault.atSeconds()));
             double began = clock.micros() / 1e6;
-            Runnable end = begin(fault.action(), victim);
-            say.accept("%s of the %s, %s".formatted(spell(fault.action()), spell(fault.target()), victim));
-            outages.add(new Outage(fault, began, victim.id(), ids));
+            Runnable end = begin(fault.action(), victims);
+            String names = String.join(", ", ids(victims));
+            say.accept("%s of the %s, %s".formatted(spell(fault.action()), spell(fault.target()), names));
+            outages.add(new Outage(fault, began, ids(victims), ids(cluster.nodes())));
             clock.sleepUntil(micros(Math.min(began + fault.forSeconds(), endSeconds)));
             end.run();
-            say.accept(victim + " is back");
+            say.accept(names + (victims.size() == 1 ? " is back" : " are back"));
         }
         clock.sleepUntil(micros(endSeconds));
         cluster.leader();
         return outages;
     }
 
-    /** Of the followers, the owner of the first table is the one whose loss is felt most. */
-    private LocalService victim(Fault.Target target, List<String> ids) {
+    private List<LocalService> victims(Fault.Target target) {
         LocalService leader = cluster.leader();
-        List<String> followers =
-                ids.stream().filter(id -> !id.equals(leader.id())).toList();
-        return target == Fault.Target.LEADER ? leader : cluster.node(Ownership.ownerOf(layout.name(0), followers));
-    }
-
-    /** Returns what ends the fault. */
-    private Runnable begin(Fault.Action action, LocalService victim) {
-        return switch (action) {
-            case KILL -> begin(victim::kill, victim::start);
-            case STOP -> begin(victim::stop, victim::start);
-            case WIPE -> begin(victim::wipe, victim::start);
-            case PAUSE -> begin(victim::pause, victim::resume);
-            case PARTITION -> begin(() -> cutOff(victim), () -> Switches.block(cluster.nodes(), List.of()));
-            case STUTTER -> Slowdown.STUTTER.begin(cluster, victim);
-            case STARVE -> Slowdown.STARVE.begin(cluster, victim);
-            case SLOW_STORAGE -> Slowdown.SLOW_STORAGE.begin(cluster, victim);
-            case SLOW_DISK -> Slowdown.SLOW_DISK.begin(cluster, victim);
+        return switch (target) {
+            case LEADER -> List.of(leader);
+            case FOLLOWER -> List.of(mostFelt(except(List.of(leader))));
+            case LEADER_ZONE -> cluster.zoneAround(leader);
+            case FOLLOWER_ZONE -> cluster.zoneAround(mostFelt(except(cluster.zoneAround(leader))));
         };
     }
 
-    private static Runnable begin(Runnable fault, Runnable end) {
-        fault.run();
-        return end;
+    /** The owner of the first table is the one whose loss is felt most. */
+    private LocalService mostFelt(List<LocalService> candidates) {
+        return cluster.node(Ownership.ownerOf(layout.name(0), ids(candidates)));
     }
 
-    private void cutOff(LocalService victim) {
-        Switches.split(
-                List.of(victim),
-                cluster.nodes().stream().filter(node -> !node.equals(victim)).toList());
+    /** Returns what ends the fault. */
+    private Runnable begin(Fault.Action action, List<LocalService> victims) {
+        return switch (action) {
+            case KILL -> onEach(victims, LocalService::kill, LocalService::start);
+            case STOP -> onEach(victims, LocalService::stop, LocalService::start);
+            case WIPE -> onEach(victims, LocalService::wipe, LocalService::start);
+            case PAUSE -> onEach(victims, LocalService::pause, LocalService::resume);
+            case PARTITION -> {
+                Switches.split(victims, except(victims));
+                yield () -> Switches.block(cluster.nodes(), List.of());
+            }
+            case STUTTER -> slowDown(victims, Slowdown.STUTTER);
+            case STARVE -> slowDown(victims, Slowdown.STARVE);
+            case SLOW_STORAGE -> slowDown(victims, Slowdown.SLOW_STORAGE);
+            case SLOW_DISK -> slowDown(victims, Slowdown.SLOW_DISK);
+        };
+    }
+
+    private Runnable slowDown(List<LocalService> victims, Slowdown how) {
+        return atOnce(victims, victim -> how.begin(cluster, victim));
+    }
+
+    private static Runnable onEach(
+            List<LocalService> victims, Consumer<LocalService> fault, Consumer<LocalService> end) {
+        return atOnce(victims, victim -> {
+            fault.accept(victim);
+            return () -> end.accept(victim);
+        });
+    }
+
+    private static Runnable atOnce(List<LocalService> victims, Function<LocalService, Runnable> begin) {
+        List<Runnable> ends = victims.stream()
+                .gather(Gatherers.mapConcurrent(victims.size(), begin))
+                .toList();
+        return () -> ends.forEach(Runnable::run);
+    }
+
+    private List<LocalService> except(List<LocalService> some) {
+        return cluster.nodes().stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    private static List<String> ids(List<LocalService> nodes) {
+        return nodes.stream().map(LocalService::id).toList();
     }
 }

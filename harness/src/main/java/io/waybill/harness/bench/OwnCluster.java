@@ -3,6 +3,7 @@ package io.waybill.harness.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.waybill.cli.ClusterPlan;
+import io.waybill.cli.Failure;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.bench.meter.Service;
 import io.waybill.harness.bench.report.Outage;
@@ -41,6 +42,12 @@ final class OwnCluster {
             description = "The size of its own cluster. Default: ${DEFAULT-VALUE}.")
     int nodes = 3;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Over how many zones those nodes are dealt. Default: none.")
+    int zones;
+
     @Option(names = "--config", paramLabel = "KEY=VALUE", description = "A setting for those nodes.")
     Map<String, String> config = new HashMap<>();
 
@@ -54,6 +61,11 @@ final class OwnCluster {
     }
 
     Run start(Scratch scratch, Preparation preparation, Map<String, String> properties) throws IOException {
+        if (Math.min(nodes, zones) < 3
+                && preparation.workload().faults().stream()
+                        .anyMatch(fault -> fault.target().isZone())) {
+            throw new Failure.Usage("The workload loses a zone, so --zones and --nodes must be 3 or more.");
+        }
         if (!KeyStock.fitsWithArchive(preparation.workload(), nodes, scratch.path())
                 && config.putIfAbsent("archive.location", "off") == null) {
             Console.say("The nodes keep no archive, since the disk has no room for its copy of the keys");
@@ -85,6 +97,6 @@ final class OwnCluster {
         boolean faulty = workload.faults().stream().map(Fault::action).anyMatch(switched::contains);
         ClusterPlan plan = faulty ? FaultyNode.plan(folder, PlantedBug.NONE) : LocalCluster.in(folder);
         config.forEach(plan::config);
-        return plan.nodes(nodes).jvmOptions(jvmOptions.toArray(String[]::new));
+        return plan.nodes(nodes).zones(zones).jvmOptions(jvmOptions.toArray(String[]::new));
     }
 }

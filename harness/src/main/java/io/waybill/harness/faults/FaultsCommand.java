@@ -1,5 +1,7 @@
 package io.waybill.harness.faults;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.io.MoreFiles;
 import io.waybill.cli.Arguments;
 import io.waybill.cli.ClusterPlan;
@@ -32,11 +34,18 @@ public final class FaultsCommand implements Callable<Integer> {
     @Option(names = "--seed", description = "Draws the faults, their victims and the operations.")
     long seed = 1;
 
-    @Option(names = "--faults", converter = Arguments.Positive.class, description = "How many faults to inflict.")
-    int faults = Fault.values().length;
+    @Option(
+            names = "--faults",
+            converter = Arguments.Positive.class,
+            description = "How many faults to inflict. Default: as many as there are kinds.")
+    @Nullable
+    Integer faults;
 
-    @Option(names = "--nodes", description = "How many voters: 3 or 5.")
+    @Option(names = "--nodes", description = "How many nodes: 3 or 5, or with zones any number.")
     int nodes = 3;
+
+    @Option(names = "--zones", description = "Over how many zones they are dealt: 0, or at least 3.")
+    int zones;
 
     @Option(
             names = "--rate",
@@ -44,8 +53,13 @@ public final class FaultsCommand implements Callable<Integer> {
             description = "Operations a second, of which about 60%% are changes.")
     int rate = 100;
 
-    @Option(names = "--only", split = ",", paramLabel = "FAULT", description = "The kinds of fault to draw from.")
-    List<Fault> kinds = List.of(Fault.values());
+    @Option(
+            names = "--only",
+            split = ",",
+            paramLabel = "FAULT",
+            description = "The kinds of fault to draw from: ${COMPLETION-CANDIDATES}.")
+    @Nullable
+    List<Fault> kinds;
 
     @Option(names = "--plant", description = "Starts the nodes with a bug: ${COMPLETION-CANDIDATES}.")
     PlantedBug bug = PlantedBug.NONE;
@@ -74,8 +88,11 @@ public final class FaultsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (nodes != 3 && nodes != 5) {
-            throw new Failure.Usage("--nodes must be 3 or 5.");
+        if (zones == 0 && nodes != 3 && nodes != 5) {
+            throw new Failure.Usage("--nodes must be 3 or 5, unless there are --zones.");
+        }
+        if (zones != 0 && (zones < 3 || zones > nodes)) {
+            throw new Failure.Usage("--zones must be from 3 to the number of nodes, so that one can be lost.");
         }
         uris.forEach(node -> new NodeClient(List.of(node), Duration.ofSeconds(30)).get("/v1/nodes"));
         Path dir = parent == null
@@ -86,7 +103,10 @@ public final class FaultsCommand implements Callable<Integer> {
         if (uris.isEmpty()) {
 
             try (LocalCluster cluster = plan(dir).start()) {
-                report = run.inflict(cluster, Fault.deal(kinds, faults, seed));
+                List<Fault> all = Fault.kinds(zones > 0);
+                report = run.inflict(
+                        cluster,
+                        Fault.deal(requireNonNullElse(kinds, all), requireNonNullElse(faults, all.size()), seed));
             }
         } else {
             report = run.watch(uris, Duration.ofSeconds(seconds));
@@ -102,7 +122,7 @@ public final class FaultsCommand implements Callable<Integer> {
     }
 
     private ClusterPlan plan(Path dir) {
-        ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes);
+        ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes).zones(zones);
         if (cramped) {
             plan.jvmOptions("-D" + FaultyNode.CHECKPOINT_BYTES + "=300000").config("cache.size", "256KB");
         }

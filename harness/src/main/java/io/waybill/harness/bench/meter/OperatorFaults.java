@@ -2,7 +2,12 @@ package io.waybill.harness.bench.meter;
 
 import static io.waybill.harness.bench.workload.Workload.micros;
 import static io.waybill.harness.bench.workload.Workload.spell;
+import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.groupingBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.google.common.collect.Lists;
 import io.waybill.harness.bench.report.Outage;
 import io.waybill.harness.bench.worker.RunClock;
 import io.waybill.harness.bench.workload.Run;
@@ -13,18 +18,28 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** The faults that an operator applies. Each counts only if a node is seen to be out of service when it should, or, if it is only slowed, to give up its tables meanwhile. */
 public record OperatorFaults(Run run, RunClock clock) {
     private static final long EVERY_MICROS = 100_000;
     private static final double TOLERANCE_SECONDS = 3;
 
-    private record Absence(URI node, double from, double to) {}
+    record Absence(double from, double to) {
+        double seconds() {
+            return to - from;
+        }
+    }
+
+    /** @param zone empty if the node has none */
+    record Watched(String id, String zone, List<Absence> absences) {}
 
     /** A line for each thing that the operator has to do. */
     public List<String> schedule(Instant start) {
@@ -43,39 +58,68 @@ public record OperatorFaults(Run run, RunClock clock) {
             return List.of();
         }
         try (Courier courier = new Courier(Duration.ofSeconds(1))) {
-            Map<String, String> ids = new HashMap<>();
-            ClusterMeter.ask(courier, run.target().uris().getFirst(), Message.of("GET", "/v1/nodes"))
+            JsonNode nodes = ClusterMeter.ask(courier, run.target().uris().getFirst(), Message.of("GET", "/v1/nodes"))
                     .json()
-                    .path("nodes")
-                    .forEach(node ->
-                            ids.put(node.path("uri").asText(), node.path("id").asText()));
-            List<Absence> absences = run.target().uris().stream()
-                    .gather(Gatherers.mapConcurrent(run.target().uris().size(), node -> absences(courier, node)))
-                    .flatMap(List::stream)
+                    .path("nodes");
+            List<Watched> watched = run.target().uris().stream()
+                    .gather(Gatherers.mapConcurrent(run.target().uris().size(), uri -> watch(courier, uri, nodes)))
                     .toList();
             return run.workload().faults().stream()
-                    .flatMap(fault -> absences.stream()
-                            .filter(absence -> fits(absence, fault))
-                            .max(Comparator.comparingDouble(absence -> absence.to() - absence.from()))
-                            .map(absence -> new Outage(
-                                    fault,
-                                    fault.action().onlySlows() ? fault.atSeconds() : absence.from(),
-                                    ids.getOrDefault(
-                                            absence.node().toString(),
-                                            absence.node().getAuthority()),
-                                    List.copyOf(ids.values())))
-                            .stream())
+                    .flatMap(fault ->
+                            outage(fault, run.workload().durationSeconds(), watched, nodes.findValuesAsText("id"))
+                                    .stream())
                     .toList();
         }
     }
 
-    private boolean fits(Absence absence, Fault fault) {
+    private Watched watch(Courier courier, URI uri, JsonNode nodes) {
+        JsonNode listed = nodes.valueStream()
+                .filter(node -> node.path("uri").asText().equals(uri.toString()))
+                .findAny()
+                .orElse(MissingNode.getInstance());
+        return new Watched(
+                listed.path("id").asText(uri.getAuthority()),
+                listed.path("zone").asText(),
+                absences(courier, uri));
+    }
+
+    /** The node, or the zone, that was out for longest at the fault's time. A zone is out only if all its nodes are. */
+    static Optional<Outage> outage(Fault fault, double runSeconds, List<Watched> watched, List<String> members) {
+        Map<Watched, Absence> out = new HashMap<>();
+        watched.forEach(node -> node.absences().stream()
+                .filter(absence -> fits(absence, fault, runSeconds))
+                .max(comparingDouble(Absence::seconds))
+                .ifPresent(absence -> out.put(node, absence)));
+        Collection<List<Watched>> suspects = fault.target().isZone()
+                ? watched.stream()
+                        .filter(node -> !node.zone().isEmpty())
+                        .collect(groupingBy(Watched::zone))
+                        .values()
+                : Lists.partition(watched, 1);
+        Function<List<Watched>, Stream<Absence>> absences =
+                nodes -> nodes.stream().map(out::get);
+        return suspects.stream()
+                .filter(out.keySet()::containsAll)
+                .max(comparingDouble(nodes ->
+                        absences.apply(nodes).mapToDouble(Absence::seconds).sum()))
+                .map(nodes -> new Outage(
+                        fault,
+                        fault.action().onlySlows()
+                                ? fault.atSeconds()
+                                : absences.apply(nodes)
+                                        .mapToDouble(Absence::from)
+                                        .min()
+                                        .orElseThrow(),
+                        nodes.stream().map(Watched::id).toList(),
+                        members));
+    }
+
+    private static boolean fits(Absence absence, Fault fault, double runSeconds) {
         if (fault.action().onlySlows()) {
             return absence.from() >= fault.atSeconds() - TOLERANCE_SECONDS
                     && absence.from() < fault.atSeconds() + fault.forSeconds();
         }
-        double end = Math.min(
-                absence.from() + fault.forSeconds() * 0.8, run.workload().durationSeconds());
+        double end = Math.min(absence.from() + fault.forSeconds() * 0.8, runSeconds);
         return Math.abs(absence.from() - fault.atSeconds()) <= TOLERANCE_SECONDS && absence.to() >= end;
     }
 
@@ -90,13 +134,13 @@ public record OperatorFaults(Run run, RunClock clock) {
             boolean ready = ClusterMeter.ask(courier, node, Message.of("GET", "/readyz?min-weight=1"))
                     .succeeded();
             if (ready && absent) {
-                absences.add(new Absence(node, lastReady / 1e6, at / 1e6));
+                absences.add(new Absence(lastReady / 1e6, at / 1e6));
             }
             lastReady = ready ? at : lastReady;
             absent = !ready;
         }
         if (absent) {
-            absences.add(new Absence(node, lastReady / 1e6, end / 1e6));
+            absences.add(new Absence(lastReady / 1e6, end / 1e6));
         }
         return absences;
     }

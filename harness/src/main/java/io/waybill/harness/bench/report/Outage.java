@@ -8,4 +8,4 @@ import java.util.List;
  *
  * @param nodes all of the cluster's, among which its tables are shared out
  */
-public record Outage(Fault fault, double beganSeconds, String victim, List<String> nodes) {}
+public record Outage(Fault fault, double beganSeconds, List<String> victims, List<String> nodes) {}

@@ -222,15 +222,15 @@ public final class Reporter {
         Fault fault = outage.fault();
         double from = outage.beganSeconds();
         double to = Timing.endOf(outage);
-        long gap = Math.max(
-                gaps.longestMillis(from, to),
-                gapsByOwner.getOrDefault(outage.victim(), gaps).longestMillis(from, to));
+        long gap = outage.victims().stream()
+                .map(victim -> gapsByOwner.getOrDefault(victim, gaps).longestMillis(from, to))
+                .reduce(gaps.longestMillis(from, to), Math::max);
         return new FaultRow(
                 from,
                 fault.forSeconds(),
                 spell(fault.action()),
                 spell(fault.target()),
-                outage.victim(),
+                String.join(",", outage.victims()),
                 gap,
                 longest(tableWaits(from, to)),
                 requireNonNull(recoveries.get(outage)).windows());

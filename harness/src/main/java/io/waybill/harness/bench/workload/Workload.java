@@ -43,7 +43,14 @@ public record Workload(
 
         public enum Target {
             LEADER,
-            FOLLOWER
+            FOLLOWER,
+            LEADER_ZONE,
+            FOLLOWER_ZONE;
+
+            /** Whether it is every node in a zone. */
+            public boolean isZone() {
+                return this == LEADER_ZONE || this == FOLLOWER_ZONE;
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.waybill.harness.faults.node.Slowdown;
 import io.waybill.harness.faults.node.Switches.CrashPoint;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 
@@ -43,7 +44,18 @@ public enum Fault {
     FULL_DISK,
     CORRUPT_FILES,
     MOVE_LEADER,
-    REPLACE_MEMBER;
+    REPLACE_MEMBER,
+    KILL_ZONE,
+    FREEZE_ZONE,
+    PARTITION_ZONE;
+
+    /** The kinds that mean something in a cluster with or without zones. */
+    public static List<Fault> kinds(boolean zones) {
+        return List.copyOf(
+                zones
+                        ? EnumSet.allOf(Fault.class)
+                        : EnumSet.complementOf(EnumSet.of(KILL_ZONE, FREEZE_ZONE, PARTITION_ZONE)));
+    }
 
     public void inflict(Stage stage) {
         switch (this) {
@@ -81,6 +93,9 @@ public enum Fault {
             case CORRUPT_FILES -> DiskFaults.corrupt(stage);
             case MOVE_LEADER -> MemberFaults.moveLeader(stage);
             case REPLACE_MEMBER -> MemberFaults.replace(stage);
+            case KILL_ZONE -> ZoneFaults.kill(stage);
+            case FREEZE_ZONE -> ZoneFaults.freeze(stage);
+            case PARTITION_ZONE -> ZoneFaults.partition(stage);
         }
     }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A cluster of {@link io.waybill.harness.faults.node.FaultyNode}s, and the moves that faults are made of. */
 public final class Stage {
@@ -30,23 +31,26 @@ public final class Stage {
     final History history;
     final Network network;
     final Random random;
-    /** Between faults these are all the members, and all of them vote. */
+    /** Most faults choose their victims among these. */
     final List<LocalService> voters;
+
+    private final List<LocalService> nonVoters;
 
     public Stage(LocalCluster cluster, Network network, History history, long seed) {
         this.cluster = cluster;
         this.network = network;
         this.history = history;
         this.random = new Random(seed);
-        this.voters = new CopyOnWriteArrayList<>(cluster.nodes());
+        this.voters = new CopyOnWriteArrayList<>(cluster.founders());
+        this.nonVoters = cluster.nodes().subList(voters.size(), cluster.nodes().size());
     }
 
-    /** Fails unless every voter is ready and commits, in good time. */
+    /** Fails unless every member is ready and commits, in good time. */
     public void awaitRecovery() {
-        for (LocalService node : voters) {
+        for (LocalService node : members()) {
             require(node, "get ready", node::isReady);
         }
-        for (LocalService node : voters) {
+        for (LocalService node : members()) {
             awaitCommit(node);
         }
     }
@@ -74,7 +78,7 @@ public final class Stage {
     }
 
     void updateNetwork() {
-        List<URI> uris = voters.stream().map(LocalService::uri).toList();
+        List<URI> uris = members().stream().map(LocalService::uri).toList();
         network.setNodes(uris);
     }
 
@@ -104,12 +108,20 @@ public final class Stage {
         return rest;
     }
 
+    List<LocalService> membersExcept(Collection<LocalService> some) {
+        return members().stream().filter(node -> !some.contains(node)).toList();
+    }
+
+    private List<LocalService> members() {
+        return Stream.concat(voters.stream(), nonVoters.stream()).toList();
+    }
+
     void split(Collection<LocalService> side) {
-        Switches.split(side, except(side));
+        Switches.split(side, membersExcept(side));
     }
 
     void heal() {
-        Switches.block(voters, List.of());
+        Switches.block(members(), List.of());
     }
 
     /** Records that some nodes have no majority while something is done. */

@@ -17,7 +17,8 @@ class FiguresTest {
     private final Fault kill = new Fault(50, 10, Fault.Action.KILL, Fault.Target.LEADER);
     private final Workload workload =
             new Workload(1, 110, 10, BlobLatency.NONE, 0, List.of(), List.of(), List.of(kill));
-    private final Tally tally = new Tally(new Timing(workload, List.of(new Outage(kill, 50, "n1", List.of()))));
+    private final Tally tally =
+            new Tally(new Timing(workload, List.of(new Outage(kill, 50, List.of("n1"), List.of()))));
 
     @Test
     void givingUpIsInfinitelySlowAndBeingInvalidIsCountedApart() {
