@@ -86,7 +86,7 @@ final class Share {
         } else if (servedTicks == 0) {
             weight = others.isEmpty() ? weight : FIRST_WEIGHT;
         } else {
-            boolean busy = isBusy(cpu, measured);
+            boolean busy = isBusy(cpu, measured) || isNeeded(others);
             verdicts.forEach(late -> {
                 if (late) {
                     strike(busy);
@@ -106,6 +106,14 @@ final class Share {
         return 5 * canary.waitForCoreNanos() >= canary.delayNanos()
                 && cpu.used() >= BUSY_OF_OWN * cpu.available()
                 && 1000 * cpu.used() >= BUSY_OF_MEDIAN * median(load(cpu), others, Load::millicores);
+    }
+
+    /**
+     * Whether half of the nodes have given up most of their tables already. Those are idle and so set the median, by which
+     * each of the rest would be late in turn, until one node had every table.
+     */
+    private static boolean isNeeded(Collection<Load> others) {
+        return 2 * others.stream().filter(other -> other.weight() < BUSY_WEIGHT).count() > others.size();
     }
 
     private void strike(boolean busy) {

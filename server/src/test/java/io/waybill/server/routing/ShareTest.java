@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.server.routing.ClusterModel.Node;
 import java.util.List;
+import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -153,6 +154,29 @@ class ShareTest {
         cluster.run(3);
 
         assertThat(cluster.nodes).extracting(Node::weight).containsExactly(0, 0, 100, 100, 100);
+    }
+
+    /** Each node waits for something other than its cores, such as its link, and the longer the more tables it has. */
+    @Test
+    void twelveOverloadedNodesDoNotGiveUpTheirTablesOneAfterAnother() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ClusterModel cluster = new ClusterModel(12, seed);
+            Random random = new Random(seed);
+            double[] slowness = new double[12];
+            for (int second = 0; second < 120; second++) {
+                int weights = cluster.nodes.stream().mapToInt(Node::weight).sum();
+                for (int i = 0; i < slowness.length; i++) {
+                    Node node = cluster.nodes.get(i);
+                    slowness[i] = second % 4 == 0 ? Math.exp(random.nextGaussian(0, 0.6)) : slowness[i];
+                    node.extraMillis = (int) (3000 * slowness[i] * node.weight() / weights);
+                }
+                cluster.run(1);
+                assertThat(cluster.nodes)
+                        .as("the owners after %d s with seed %d", second, seed)
+                        .filteredOn(node -> node.weight() > 0)
+                        .hasSizeGreaterThanOrEqualTo(6);
+            }
+        }
     }
 
     private static void assertReturnsGradually(Consumer<Node> fault, Consumer<Node> repair) {
