@@ -75,10 +75,10 @@ class ConsoleExplainsTest {
         create("scans");
         assertThat(append("scans", "{}")).isEqualTo(200);
 
-        browser.awaitText("Writing to storage");
-        assertThat(browser.text())
-                .containsPattern("Writing to storage\\s+([4-9]\\d\\d ms|1000 ms|[\\d.]+ s)")
-                .doesNotContain("No trouble");
+        await().atMost(Duration.ofSeconds(50))
+                .untilAsserted(() -> assertThat(browser.text())
+                        .containsPattern("Writing to storage\\s+([4-9]\\d\\d ms|1000 ms|[\\d.]+ s)"));
+        assertThat(browser.text()).doesNotContain("No trouble");
     }
 
     @Test

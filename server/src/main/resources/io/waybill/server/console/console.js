@@ -46,6 +46,7 @@ async function load() {
   Object.assign(visit, { loading: false, held, error }, held || { gaps, shownAt: Date.now() });
   if (!held) redraw($("main"), next);
   $("#sign-in").hidden = ![401, 403, 431].includes(error?.status);
+  $("#sign-in h2").textContent = error?.status === 403 ? "This page needs another token" : "This cluster needs a token";
   showStatus();
   if (visit.view === overview) setTimeout(() => visit.request === request && load(), REFRESH_MS);
 }

@@ -19,7 +19,8 @@ export async function overview(_, gaps) {
   gaps.push(...unheard(nodes));
   const minute = seconds.slice(0, 60);
   // On a quiet cluster the last ten seconds may have no commit to judge by.
-  const lately = minute.filter((second) => second.commits || second["answer-ms"] || second.stages.commits).slice(0, 10);
+  const lately = minute.filter((second) =>
+    [second.commits, second["answer-ms"], second.stages.commits, ...Object.values(second.stages.micros)].some(Boolean)).slice(0, 10);
   const p99s = lately.filter((second) => second.commits).map((second) => second["p99-ms"]).sort((a, b) => a - b);
   const [p99, stages] = [p99s[Math.floor(p99s.length / 2)], stagesOf(lately)];
   const found = troubles(cluster, minute, p99, stages);
