@@ -28,6 +28,7 @@ a round once warm, and 94 at first. No cluster benchmark was run. An overview of
   The browser test showed a create where it expected a commit. Both sides now count the replies that carry `Server-Timing`.
 - A commit whose upload or proposal failed gave that time to the stage `reply`, so an outage of storage would have been blamed on replying.
 - On a hot table, the history came a few snapshots after the refs, and `main` stood in the fourth row as if it had been rolled back. Only a screenshot showed it.
+- The browser test expected 400 ms in the stage of writing, and got 326 on two crowded cores: a write overlaps the build. It now compares the page with the commits' own `Server-Timing`.
 - A red line along zero in the chart of failures looked like trouble.
 
 ## Left

@@ -2,6 +2,7 @@ package io.waybill.harness.operations;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -19,7 +20,10 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -72,12 +76,20 @@ class ConsoleExplainsTest {
         setStorage("median-ms=400&p99-ms=400");
         browser.awaitText("1 of 1", "Storage is slow");
 
-        create("scans");
-        assertThat(append("scans", "{}")).isEqualTo(200);
+        // A write begins while its commit is being built, so only the commit can say how much of the 400 ms it waited
+        // out.
+        String table = "{\"name\": \"scans\", \"schema\": %s}".formatted(SchemaParser.toJson(Lake.SCHEMA));
+        double mean = (uploadMillis("/v1/namespaces/depot/tables", table)
+                        + uploadMillis("/v1/namespaces/depot/tables/scans/append", "{}"))
+                / 2;
 
-        await().atMost(Duration.ofSeconds(50))
-                .untilAsserted(() -> assertThat(browser.text())
-                        .containsPattern("Writing to storage\\s+([4-9]\\d\\d ms|1000 ms|[\\d.]+ s)"));
+        await().atMost(Duration.ofSeconds(50)).untilAsserted(() -> {
+            Matcher shown =
+                    Pattern.compile("Writing to storage\\s+([\\d.]+) (m?s)").matcher(browser.text());
+            assertThat(shown.find()).isTrue();
+            assertThat(Double.parseDouble(shown.group(1)) * (shown.group(2).equals("s") ? 1000 : 1))
+                    .isCloseTo(mean, within(1 + mean / 20));
+        });
         assertThat(browser.text()).doesNotContain("No trouble");
     }
 
@@ -216,10 +228,22 @@ class ConsoleExplainsTest {
         return post("/v1/namespaces/depot/tables/" + table + "/append", newKey(), body);
     }
 
+    private double uploadMillis(String path, String body) throws Exception {
+        String timing = http.send(request(path, newKey(), body).build(), BodyHandlers.discarding())
+                .headers()
+                .firstValue("Server-Timing")
+                .orElseThrow();
+        return Double.parseDouble(timing.replaceAll(".*upload;dur=([\\d.]+).*", "$1"));
+    }
+
     private int post(String path, String key, String body) throws Exception {
-        return send(HttpRequest.newBuilder(cluster.uris().getFirst().resolve(path))
+        return send(request(path, key, body));
+    }
+
+    private HttpRequest.Builder request(String path, String key, String body) {
+        return HttpRequest.newBuilder(cluster.uris().getFirst().resolve(path))
                 .headers(Headers.KEY, key, Headers.CLIENT, MARKUP, "Content-Type", "application/json")
-                .POST(BodyPublishers.ofString(body)));
+                .POST(BodyPublishers.ofString(body));
     }
 
     private int send(HttpRequest.Builder request) throws Exception {
