@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.events.Events;
@@ -27,8 +28,11 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.Transactions;
 import org.apache.iceberg.UpdateSchema;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
@@ -102,6 +106,56 @@ class EventsTest {
                         "append db.t to audit",
                         "append db.t",
                         "update-table db.t; remove-ref audit");
+    }
+
+    @Test
+    void aCommitThatDiscardsRowsBeforeItAppendsDoesNotPassForAPlainAppend() {
+        long first = catalog.append("t");
+        catalog.append("t");
+        table.refresh();
+        Transaction rollback = table.newTransaction();
+        rollback.manageSnapshots().rollbackTo(first).commit();
+        long afterRollback = commitWithTwoAppends(rollback);
+        long plain = commitWithTwoAppends(table.newTransaction());
+        TableOperations ops = ((HasTableOperations) table).operations();
+        long replacement = commitWithTwoAppends(Transactions.replaceTableTransaction(
+                "t",
+                ops,
+                ops.current()
+                        .buildReplacement(
+                                table.schema(), table.spec(), table.sortOrder(), table.location(), Map.of())));
+
+        assertThat(after(start).stream().skip(2))
+                .map(event -> event.get("snapshot-id") + " " + line(event))
+                .containsExactly(
+                        afterRollback + " append db.t; set-ref main " + afterRollback,
+                        plain + " append db.t",
+                        replacement + " append db.t; set-ref main " + replacement);
+    }
+
+    @Test
+    void aSnapshotsSummaryCannotForgeAnotherKindOfEvent() {
+        for (String operation : List.of("drop_table", "nonsense")) {
+            ObjectNode request = Prepared.of(
+                            table,
+                            it -> it.newAppend()
+                                    .appendFile(catalog.newFile(0))
+                                    .stageOnly()
+                                    .commit())
+                    .request();
+            ObjectNode snapshot = OnOneTable.snapshotIn(request);
+            snapshot.withObjectProperty("summary").put("operation", operation);
+            request.withArray("updates")
+                    .addObject()
+                    .put("action", "remove-snapshots")
+                    .putArray("snapshot-ids")
+                    .add(snapshot.get("snapshot-id"));
+
+            assertThat(catalog.send(Operation.COMMIT_TABLE, "t", request.toString())
+                            .status())
+                    .isEqualTo(400);
+        }
+        assertThat(after(start)).isEmpty();
     }
 
     @Test
@@ -385,6 +439,14 @@ class EventsTest {
         assertThat(catalog.send(Operation.COMMIT_TRANSACTION, "", "{\"table-changes\": " + changes + "}")
                         .status())
                 .isEqualTo(204);
+    }
+
+    private long commitWithTwoAppends(Transaction transaction) {
+        transaction.newAppend().appendFile(catalog.newFile(0)).commit();
+        transaction.newAppend().appendFile(catalog.newFile(0)).commit();
+        transaction.commitTransaction();
+        table.refresh();
+        return table.currentSnapshot().snapshotId();
     }
 
     private void rename(String from, String to) {

@@ -63,22 +63,12 @@ public final class AppendOnly {
             if (!after.equals(grown.build())) {
                 throw refusal("changes the kind or retention of " + name);
             }
+            SnapshotInfo head = Objects.requireNonNull(draft.lineage().snapshot(after.snapshotId()));
             // Another new branch may start anywhere, since it changes nothing that a reader has seen.
             if ((before != null || name.equals(SnapshotRef.MAIN_BRANCH))
-                    && !Objects.equals(
-                            baseOf(after.snapshotId(), draft), before == null ? null : before.snapshotId())) {
+                    && !Objects.equals(draft.baseOf(head), before == null ? null : before.snapshotId())) {
                 throw refusal("replaces the history of " + name);
             }
         });
-    }
-
-    /** The nearest ancestor that the commit does not add. */
-    private @Nullable Long baseOf(long snapshotId, Draft draft) {
-        Long id = snapshotId;
-        for (int steps = 0; steps < added.size() && added.contains(id); steps++) {
-            SnapshotInfo snapshot = Objects.requireNonNull(draft.lineage().snapshot(id));
-            id = snapshot.parentId();
-        }
-        return id;
     }
 }

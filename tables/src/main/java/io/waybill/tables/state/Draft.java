@@ -312,7 +312,17 @@ public final class Draft {
             alterations.add(new Alteration("expire-snapshots", "", Integer.toString(expired.size())));
         }
         return new Effect(operation, lastAdded == null ? null : lastAdded.id(), null, alterations)
-                .withRefs(touchedRefs, baseRefs, refs);
+                .withRefs(touchedRefs, baseRefs, refs, lastAdded == null ? null : baseOf(lastAdded));
+    }
+
+    /** The nearest ancestor of a new snapshot that it has not added too. Null if there is none, or one between has expired. */
+    public @Nullable Long baseOf(SnapshotInfo snapshot) {
+        Long id = snapshot.parentId();
+        for (int steps = 0; steps < added.size() && id != null && added.containsKey(id); steps++) {
+            SnapshotInfo parent = lineage.snapshot(id);
+            id = parent == null ? null : parent.parentId();
+        }
+        return id;
     }
 
     public void define(TableMetadata metadata, Warehouse warehouse) {

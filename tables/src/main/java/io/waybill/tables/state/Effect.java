@@ -30,8 +30,13 @@ public record Effect(
         return soFar == null || soFar.equals(own) ? own : DataOperations.OVERWRITE;
     }
 
-    /** Adds what became of some refs. The move of a branch to the new snapshot is no alteration, as every write makes one. */
-    Effect withRefs(Set<String> touched, Map<String, SnapshotRef> before, Map<String, SnapshotRef> after) {
+    /**
+     * Adds what became of some refs. A branch's growth by the new snapshots is no alteration, as every write makes one.
+     *
+     * @param base what those build on. A branch that was elsewhere has lost or gained more than their operation says
+     */
+    Effect withRefs(
+            Set<String> touched, Map<String, SnapshotRef> before, Map<String, SnapshotRef> after, @Nullable Long base) {
         String taker = null;
         for (String name : touched) {
             SnapshotRef ref = after.get(name);
@@ -44,7 +49,8 @@ public record Effect(
         for (String name : touched) {
             SnapshotRef was = before.get(name);
             SnapshotRef ref = after.get(name);
-            if (!name.equals(taker) && !Objects.equals(was, ref) && !HeadTag.is(name, ref == null ? was : ref)) {
+            boolean grew = name.equals(taker) && (was == null || Objects.equals(base, was.snapshotId()));
+            if (!grew && !Objects.equals(was, ref) && !HeadTag.is(name, ref == null ? was : ref)) {
                 all.add(
                         ref == null
                                 ? new Alteration("remove-ref", name, "")
