@@ -100,6 +100,49 @@ class AppendOnlyTest extends OnOneTable {
                 .isEqualTo(merging.snapshot().snapshotId());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aMergingAppendLandsAfterEachEvolutionOfItsTable(int formatVersion) {
+        recreate(formatVersion);
+        fill();
+        for (Runnable evolution : List.<Runnable>of(
+                () -> table.updateSchema()
+                        .addColumn("f", Types.FloatType.get())
+                        .addColumn("i", Types.IntegerType.get())
+                        .addColumn("u", Types.UUIDType.get())
+                        .addColumn("d", Types.DecimalType.of(4, 2))
+                        .addColumn("b", Types.BinaryType.get())
+                        .commit(),
+                () -> table.updateSpec()
+                        .addField("f")
+                        .addField("i")
+                        .addField("u")
+                        .addField("d")
+                        .addField("b")
+                        .commit(),
+                () -> table.updateSchema()
+                        .updateColumn("f", Types.DoubleType.get())
+                        .updateColumn("i", Types.LongType.get())
+                        .updateColumn("d", Types.DecimalType.of(20, 2))
+                        .commit(),
+                () -> table.updateSpec().renameField("f", "an f").commit(),
+                () -> table.updateSpec().removeField("i").commit(),
+                () -> table.manageSnapshots().setMinSnapshotsToKeep("main", 5).commit(),
+                () -> table.updateProperties().set("format-version", "3").commit(),
+                () -> table.newDelete().deleteFile(first).commit(),
+                () -> table.rewriteManifests().clusterBy(DataFile::location).commit())) {
+            evolution.run();
+            for (int i = 0; i < 2; i++) {
+                DataFile file = newPartitionedFile();
+                TestCatalog.metadata(send(
+                        Prepared.of(table, it -> it.newAppend().appendFile(file).commit())
+                                .request()));
+                table.refresh();
+            }
+        }
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "18");
+    }
+
     @Test
     void anAppendMayStartABranchBeStagedOrBringItsOwnStatistics() {
         for (Consumer<Table> change : List.<Consumer<Table>>of(
@@ -348,6 +391,21 @@ class AppendOnlyTest extends OnOneTable {
                 .withFileSizeInBytes(1)
                 .withMetrics(metrics(7))
                 .build();
+    }
+
+    private DataFile newPartitionedFile() {
+        List<String> values = table.spec().partitionType().fields().stream()
+                .map(field -> switch (field.type().typeId()) {
+                    case UUID -> "0b6f2c1e-7d55-4b0a-9a43-52c8f1e0d9aa";
+                    case INTEGER, LONG -> "7";
+                    default -> "0.10";
+                })
+                .toList();
+        DataFiles.Builder file = DataFiles.builder(table.spec())
+                .withPath(catalog.touch())
+                .withFileSizeInBytes(1)
+                .withMetrics(metrics(7));
+        return (values.isEmpty() ? file : file.withPartitionValues(values)).build();
     }
 
     private DeleteFile newDeletes() {

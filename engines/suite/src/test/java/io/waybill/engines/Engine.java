@@ -100,7 +100,15 @@ final class Engine implements AutoCloseable {
     }
 
     static Engine flink(Site site, Client client) throws IOException {
-        return java("flink", "FlinkShell", client, List.of()).after(site.snippet("flink", client));
+        return flink(site, client, Map.of());
+    }
+
+    static Engine flink(Site site, Client client, Map<String, String> more) throws IOException {
+        String settings = more.entrySet().stream()
+                .map(pair -> "'%s' = '%s', ".formatted(pair.getKey(), pair.getValue()))
+                .collect(joining());
+        return java("flink", "FlinkShell", client, List.of())
+                .after(site.snippet("flink", client).replace("WITH (", "WITH (" + settings));
     }
 
     static Engine trino(Site site) throws IOException {

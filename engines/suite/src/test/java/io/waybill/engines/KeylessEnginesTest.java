@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Ascii;
 import io.waybill.cli.Await;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.apache.iceberg.aws.s3.S3FileIO;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -51,6 +53,22 @@ class KeylessEnginesTest {
             assertThatThrownBy(() -> spark.run("INSERT INTO shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
             assertOnlyAppends(spark, team, team + ".t");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void flinkStreamsAsAnAppender(Client client, @TempDir Path checkpoints) throws IOException {
+        String team = "flink_" + Ascii.toLowerCase(client.name());
+        String table = "waybill." + team + ".t";
+        try (Engine flink = Engine.flink(site.site(), client, Map.of("credential", site.team(team)))) {
+            flink.run("CREATE TABLE " + table + " (engine STRING, id BIGINT) WITH ('write.format.default' = 'avro')");
+            makeAppender(team);
+
+            new FlinkJob(table, 300, 100, checkpoints).start(flink).join();
+
+            assertThat(flink.value("SELECT count(*), count(DISTINCT id) FROM " + table))
+                    .isEqualTo("300|300");
         }
     }
 
