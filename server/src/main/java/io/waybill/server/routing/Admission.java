@@ -37,6 +37,8 @@ public final class Admission {
     private static final double FINISHES = -1;
     /** A writer with a few threads makes at most this many reads between two commits. */
     private static final double FEW_READS = 8;
+    /** Only a client that keeps sending one node 50 reads a second, and no change, gets past this many. */
+    static final int FLOOD_READS = 100;
     /** One start in this many goes to the oldest request, so that no rank starves. */
     private static final int TURNS = 4;
     /** Beyond this many a busy reader waits only briefly, since each holds a connection and those must not run out. */
@@ -57,6 +59,9 @@ public final class Admission {
 
     private final Predicate<Request> isReplay;
     private final Capacity capacity;
+    /** Requests of a lower rank start at once. */
+    private final double lowestRankHeld;
+
     private final LoadingCache<String, Habits> clients =
             Caffeine.newBuilder().maximumSize(20_000).executor(Runnable::run).build(_ -> new Habits());
     /** The numbers of requests that were not served, so that a retry keeps its age and is not left to luck again. */
@@ -99,7 +104,7 @@ public final class Admission {
      * @param isReplay whether a request is decided already, which may read the disk; those are never refused
      */
     public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
-        this(cores, isReplay, (request, reply) -> {
+        this(cores, REPLAY, isReplay, (request, reply) -> {
             Stages stages = new Stages(System::nanoTime);
             // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
             return () -> {
@@ -110,8 +115,10 @@ public final class Admission {
 
     private Admission(
             Capacity capacity,
+            double lowestRankHeld,
             Predicate<Request> isReplay,
             BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf) {
+        this.lowestRankHeld = lowestRankHeld;
         this.workOf = workOf;
         this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
         this.capacity = capacity;
@@ -119,10 +126,13 @@ public final class Admission {
         this.lastReturn = sweptAt;
     }
 
-    /** The receiving node's line, in front of a router that does not block. */
+    /**
+     * The receiving node's line, in front of a router that does not block. It holds only a flood, because loops that wait
+     * for a core go round too seldom to pass on all that the node could serve.
+     */
     public static Admission atEntry(
             Function<Request, CompletableFuture<Reply>> router, Predicate<Request> isReplay, Loops loops) {
-        return new Admission(loops, isReplay, (request, reply) -> () -> {
+        return new Admission(loops, FLOOD_READS, isReplay, (request, reply) -> () -> {
             var _ = CompletableFuture.completedFuture(request)
                     .thenCompose(router)
                     .handle((answer, failure) ->
@@ -145,7 +155,9 @@ public final class Admission {
         long first = Objects.requireNonNullElse(turnedAway.remove(identityOf(request)), number);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         Waiter waiter = new Waiter(request, habits, rank, number, first, now, workOf.apply(request, reply), reply);
-        if (request.operation() == Operation.BORROW || (waiting.isEmpty() && capacity.hasRoom())) {
+        if (rank < lowestRankHeld
+                || request.operation() == Operation.BORROW
+                || (waiting.isEmpty() && capacity.hasRoom())) {
             start(waiter);
         } else {
             waiting.add(waiter.number);

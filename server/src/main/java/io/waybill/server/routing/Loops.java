@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The event loops that receive requests, which have room for a few between two looks at their connections. A load costs
  * them more than it costs its owner, so a flood of loads would otherwise queue in the sockets, where no commit can pass it.
- * Idle loops go round at once, so this sets no rate.
  */
 public class Loops extends Capacity {
     /** With their replies, these take a loop about a millisecond. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The receiving node's line, before two event loops that go round when the test says so. No time passes. */
@@ -29,16 +30,38 @@ class EntryLineTest {
             Admission.atEntry(this::route, _ -> false, new Loops(List.of(firstLoop::add, secondLoop::add)) {
                 @Override
                 void soon(Runnable task) {}
+
+                @Override
+                long nanoTime() {
+                    return 0;
+                }
             });
+
+    /** Leaves the loops at the start of a round. */
+    @BeforeEach
+    void letTheFloodBeNoticed() {
+        while (routed.size() < Admission.FLOOD_READS) {
+            var _ = flood(ROUND);
+            goRound();
+        }
+        routed.clear();
+    }
 
     @Test
     void aCommitAndAWritersLoadPassAFloodOfLoads() {
         var _ = flood(1000);
         var _ = line.enter(request(LOAD_TABLE, "writer"));
         var _ = line.enter(request(APPEND, "appender"));
-        goRound();
 
-        assertThat(routed.subList(ROUND, ROUND + 2)).containsExactly("appender", "writer");
+        assertThat(routed).hasSize(ROUND + 2).endsWith("writer", "appender");
+    }
+
+    @Test
+    void loopsThatDoNotGoRoundHoldUpNoClientThatAlsoWrites() {
+        for (int i = 0; i < 5000; i++) {
+            assertThat(line.enter(request(i % 50 == 0 ? APPEND : LOAD_TABLE, "dashboard")))
+                    .isCompleted();
+        }
     }
 
     @Test
@@ -64,12 +87,12 @@ class EntryLineTest {
     @Test
     void aRequestWhoseClientHasGoneIsNotForwarded() {
         var _ = flood(ROUND);
-        Request impatient = request(APPEND, "impatient");
+        Request impatient = request(LOAD_TABLE, "flood");
         var _ = line.enter(impatient);
         impatient.abandoned().complete(null);
         goRound();
 
-        assertThat(routed).containsOnly("flood");
+        assertThat(routed).hasSize(ROUND);
     }
 
     @Test
