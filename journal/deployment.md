@@ -19,3 +19,13 @@ Kubernetes gives each pod variables that describe the namespace's services. A se
 
 The JVM remembers an address for 30 s, and an unknown name for 10 s. `serve` now sets 2 s and 1 s. A system property cannot set the second, because the JDK's
 `java.security` file has a value for it, which wins.
+
+One node of three was killed just after the cluster formed, and started at another loopback address, with names from a hosts file. These are the times from its
+`/livez` to its `/readyz`, in alternate runs on a busy machine:
+
+| Caches | Runs |
+| --- | --- |
+| 30 s and 10 s | 17.7 s, 18.1 s, 21.4 s |
+| 2 s and 1 s | 0.12 s, 0.04 s, 0.03 s |
+
+The first try at this failed, because Vert.x resolves `http.bind` with its own DNS client, which ignores `jdk.net.hosts.file`. Give it an address in such a test.

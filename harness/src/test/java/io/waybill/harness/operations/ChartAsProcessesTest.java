@@ -175,6 +175,8 @@ class ChartAsProcessesTest {
         awaitProbes();
         assertThat(throughTheService("/v1/namespaces")).endsWith("401");
         logIn();
+        EVENTUALLY.untilAsserted(() -> assertThat(get("/v1/nodes").path("nodes").findValuesAsText("zone"))
+                .containsExactlyInAnyOrder("zone-0", "zone-1", "zone-2"));
         post("/v1/namespaces", "{\"namespace\": [\"freight\"]}");
     }
 
@@ -182,10 +184,11 @@ class ChartAsProcessesTest {
         token = kubelet.exec("waybill-0", "waybill principal token").strip();
     }
 
+    /** A fourth pod has no zone label, as before Kubernetes 1.35. */
     private void startMissingPods() throws Exception {
         for (int index = 0; index < chart.replicas(); index++) {
             if (!kubelet.pods.containsKey("waybill-" + index)) {
-                kubelet.start("waybill-" + index, chart.nodePod(), "zone-" + index % 3);
+                kubelet.start("waybill-" + index, chart.nodePod(), index < 3 ? "zone-" + index : "");
             }
         }
     }
