@@ -4,6 +4,7 @@ import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterrup
 
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
+import io.waybill.protocol.Headers;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -12,19 +13,22 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Plays the load balancer behind a stock client's one address: a worker stays with its own node while that is ready
  * and prompt, by the checks of deploy/haproxy.cfg, and a refused connection goes straight to the next. So do the
- * requests that wait for a node when it falls silent.
+ * requests that wait for a node when it falls silent, if HAProxy could resend them.
  */
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
     /** As long as HAProxy's two checks and the pause between them. */
     private static final long CHECK_TIMEOUT_MILLIS = 820;
+
+    private static final int RESEND_LIMIT = 120_000;
 
     private record Waiter(URI node, CompletableFuture<Void> cut) {}
 
@@ -46,14 +50,22 @@ public final class Balancer implements AutoCloseable {
         }
     }
 
-    /** @param request is given a node, and what completes if that node falls silent */
-    <T> Reply<T> send(int worker, BiFunction<URI, CompletableFuture<Void>, Reply<T>> request) {
+    /** Whether HAProxy would take this request from a silent node. */
+    static boolean canResend(HttpMethod method, Map<String, String> headers, @Nullable String body) {
+        return method.equals(HttpMethod.GET)
+                || (headers.containsKey(Headers.KEY) && (body == null || body.length() < RESEND_LIMIT));
+    }
+
+    /** @param request is given a node, and what completes if that node falls silent and the request is resendable */
+    <T> Reply<T> send(int worker, boolean resendable, BiFunction<URI, CompletableFuture<Void>, Reply<T>> request) {
         for (int left = nodes.size(); ; left--) {
             URI node = pick(worker);
             CompletableFuture<Void> cut = new CompletableFuture<>();
             Waiter waiter = new Waiter(node, cut);
             Reply<T> answer;
-            waiting.add(waiter);
+            if (resendable) {
+                waiting.add(waiter);
+            }
             try {
                 answer = request.apply(node, cut);
             } finally {

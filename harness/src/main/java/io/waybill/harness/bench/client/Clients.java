@@ -50,8 +50,8 @@ public final class Clients implements AutoCloseable {
     /** Fails at once, with the cause, if nothing listens. */
     public void requireAnswer() {
         try (Connections connections = new Connections(vertx, 1, 30_000)) {
-            Reply<Body> reply =
-                    balancer.send(0, (node, _) -> connections.send(HttpMethod.GET, node, "v1/config", Map.of(), null));
+            Reply<Body> reply = balancer.send(
+                    0, false, (node, _) -> connections.send(HttpMethod.GET, node, "v1/config", Map.of(), null));
             if (reply.status() == 0) {
                 throw new Failure("No catalog answers at " + target.uris() + ": " + reply.problem());
             }

@@ -104,7 +104,10 @@ public final class Session implements AutoCloseable {
 
     Reply<Body> send(HttpMethod method, String path, Map<String, String> extraHeaders, @Nullable String body) {
         Map<String, String> all = extraHeaders.isEmpty() ? headers : RESTUtil.merge(headers, extraHeaders);
-        return balancer.send(worker, (node, cut) -> connections.send(method, node, path, all, body, cut));
+        return balancer.send(
+                worker,
+                Balancer.canResend(method, all, body),
+                (node, cut) -> connections.send(method, node, path, all, body, cut));
     }
 
     private static JsonNode json(Reply<Body> answer) {
