@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -37,9 +38,13 @@ class HaProxySilenceTest {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<HttpServer> nodes = new ArrayList<>();
+    private final List<URI> uris = new ArrayList<>();
     private final CompletableFuture<Integer> frozen = new CompletableFuture<>();
     private final CompletableFuture<Void> thawed = new CompletableFuture<>();
     private final AtomicInteger copies = new AtomicInteger();
+    private volatile boolean electing;
+    private volatile boolean dies;
+    private volatile int answer = 204;
     private HaProxy proxy;
 
     @TempDir
@@ -47,7 +52,6 @@ class HaProxySilenceTest {
 
     @BeforeEach
     void start() throws IOException {
-        List<URI> uris = new ArrayList<>();
         for (int number : List.of(1, 2, 3)) {
             var address = new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), PORTS.http(number));
             HttpServer node = HttpServer.create(address, 0, "/", exchange -> serve(number, exchange));
@@ -78,9 +82,7 @@ class HaProxySilenceTest {
     void aChangeThatCannotBeResentOutlastsItsNodesPause(boolean keyed, int bytes) {
         CompletableFuture<Integer> status = post(keyed, bytes);
         String node = "/n" + frozen.join() + " is DOWN";
-        await().atMost(Duration.ofSeconds(35))
-                .untilAsserted(() -> assertThat(Files.readString(dir.resolve("haproxy.log")))
-                        .contains("prompt" + node, "ready" + node, "live" + node));
+        awaitLog("prompt" + node, "ready" + node, "live" + node);
 
         thawed.complete(null);
 
@@ -88,17 +90,75 @@ class HaProxySilenceTest {
         assertThat(copies).hasValue(1);
     }
 
+    @Test
+    void changesWithoutKeysAvoidASilentNodeWhileTheOthersElect() throws IOException {
+        bePatient();
+        electing = true;
+        frozen.complete(1);
+        awaitLog("prompt/n1 is DOWN", "ready/n1 is DOWN", "live/n1 is DOWN");
+        awaitNoNodeIn("prompt");
+
+        for (int i = 0; i < 6; i++) {
+            assertThat(post(false, 2)).succeedsWithin(Duration.ofSeconds(35)).isEqualTo(204);
+        }
+    }
+
+    @Test
+    void aKeyedChangeWhoseNodeDiesDuringAnElectionGoesToALiveNode() throws IOException {
+        bePatient();
+        dies = true;
+        CompletableFuture<Integer> status = post(true, 2);
+        await().atMost(Duration.ofSeconds(35)).until(() -> copies.get() > 0);
+        electing = true;
+        awaitNoNodeIn("prompt");
+
+        thawed.complete(null);
+
+        assertThat(status.join()).isEqualTo(204);
+    }
+
+    @Test
+    void aChangeThatASilentNodeMayYetApplyIsNotToldThatNothingWasChanged() {
+        answer = 429;
+
+        assertThat(post(true, 2)).succeedsWithin(Duration.ofSeconds(35)).isEqualTo(503);
+    }
+
+    /** Keeps a busy machine from making the healthy nodes look silent too. */
+    private void bePatient() throws IOException {
+        proxy.close();
+        proxy = new HaProxy(PORTS.spare(0), uris, dir, Map.of("PATIENCE", "2s"));
+    }
+
+    private void awaitLog(String... texts) {
+        await().atMost(Duration.ofSeconds(35))
+                .untilAsserted(() -> assertThat(log()).contains(texts));
+    }
+
+    private void awaitNoNodeIn(String backend) {
+        awaitLog("backend '" + backend + "' has no server available");
+    }
+
+    private String log() throws IOException {
+        return Files.readString(dir.resolve("haproxy.log"));
+    }
+
     private void serve(int number, HttpExchange exchange) throws IOException {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
-            if (exchange.getRequestURI().getPath().equals(TABLE)) {
-                copies.incrementAndGet();
+            String path = exchange.getRequestURI().getPath();
+            if (path.equals(TABLE)) {
+                if (copies.incrementAndGet() == 1 && dies) {
+                    thawed.join();
+                    return;
+                }
                 frozen.complete(number);
             }
             if (frozen.getNow(0) == number) {
                 thawed.join();
             }
-            exchange.sendResponseHeaders(204, -1);
+            int check = electing && path.equals("/readyz") ? 503 : 204;
+            exchange.sendResponseHeaders(path.equals(TABLE) ? answer : check, -1);
         }
     }
 

@@ -1,0 +1,74 @@
+package io.waybill.harness.operations;
+
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.net.PemKeyCertOptions;
+import io.waybill.cli.Ports;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A check of a node with TLS begins with a handshake, for which HAProxy waits much less than for an answer. */
+class HaProxyTlsTest {
+    private static final Ports PORTS = Ports.claimFree();
+    private static final String IS_DOWN = "(?s)prompt/n1 is DOWN(?!.*prompt/n1 is UP)";
+
+    @Test
+    void aNodeKeepsItsRequestsThroughAPauseOfHalfASecond(@TempDir Path dir) throws Exception {
+        new Shell(dir, Map.of())
+                .run(Operator.CHECKOUT.resolve("deploy/make-certificates"), Ports.HOST)
+                .output();
+        var certificate = new PemKeyCertOptions()
+                .setCertPath(dir + "/" + Ports.HOST + ".pem")
+                .setKeyPath(dir + "/" + Ports.HOST + ".key");
+        URI node = URI.create("http://" + Ports.HOST + ":" + PORTS.http(1));
+        Path log = dir.resolve("haproxy.log");
+        AtomicInteger copies = new AtomicInteger();
+        Vertx vertx = Vertx.vertx();
+        vertx.createHttpServer(new HttpServerOptions().setSsl(true).setKeyCertOptions(certificate))
+                .requestHandler(request -> {
+                    if (request.path().equals("/v1/config") && copies.incrementAndGet() == 1) {
+                        // This blocks the one event loop, and so the handshakes too.
+                        sleepUninterruptibly(Duration.ofMillis(500));
+                    }
+                    request.response().end();
+                })
+                .listen(PORTS.http(1), Ports.HOST)
+                .await();
+        try (HaProxy proxy = new HaProxy(
+                        PORTS.spare(0), List.of(node, node, node), dir, Map.of("AUTHORITY", dir + "/ca.pem"));
+                HttpClient http = HttpClient.newBuilder()
+                        .version(HttpClient.Version.HTTP_1_1)
+                        .build()) {
+            var request =
+                    HttpRequest.newBuilder(proxy.uri().resolve("/v1/config")).build();
+
+            // A busy machine lengthens some pauses. Between tries the node has time to count as up again.
+            await().atMost(Duration.ofMinutes(1))
+                    .pollInterval(Duration.ofSeconds(3))
+                    .untilAsserted(() -> {
+                        assertThat(Files.readString(log)).doesNotContainPattern(IS_DOWN);
+                        copies.set(0);
+                        assertThat(http.send(request, BodyHandlers.discarding()).statusCode())
+                                .isEqualTo(200);
+                        assertThat(copies).hasValue(1);
+                        assertThat(Files.readString(log)).doesNotContainPattern(IS_DOWN);
+                    });
+        } finally {
+            vertx.close().await();
+        }
+    }
+}
