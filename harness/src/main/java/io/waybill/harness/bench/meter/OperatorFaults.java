@@ -4,6 +4,7 @@ import static io.waybill.harness.bench.workload.Workload.micros;
 import static io.waybill.harness.bench.workload.Workload.spell;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -61,18 +62,35 @@ public record OperatorFaults(Run run, RunClock clock) {
             JsonNode nodes = ClusterMeter.ask(courier, run.target().uris().getFirst(), Message.of("GET", "/v1/nodes"))
                     .json()
                     .path("nodes");
-            List<Watched> watched = run.target().uris().stream()
-                    .gather(Gatherers.mapConcurrent(run.target().uris().size(), uri -> watch(courier, uri, nodes)))
-                    .toList();
+            Map<String, List<Watched>> watched = run.workload().faults().stream()
+                    .map(OperatorFaults::checkFor)
+                    .distinct()
+                    .gather(Gatherers.mapConcurrent(
+                            run.workload().faults().size(), check -> Map.entry(check, watchAll(courier, check, nodes))))
+                    .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
             return run.workload().faults().stream()
-                    .flatMap(fault ->
-                            outage(fault, run.workload().durationSeconds(), watched, nodes.findValuesAsText("id"))
-                                    .stream())
+                    .flatMap(fault -> outage(
+                            fault,
+                            run.workload().durationSeconds(),
+                            watched.getOrDefault(checkFor(fault), List.of()),
+                            nodes.findValuesAsText("id"))
+                            .stream())
                     .toList();
         }
     }
 
-    private Watched watch(Courier courier, URI uri, JsonNode nodes) {
+    /** A node has no weight for a while after any outage, so its weight cannot show that an outage lasted. */
+    private static String checkFor(Fault fault) {
+        return fault.action().onlySlows() ? "/readyz?min-weight=1" : "/readyz";
+    }
+
+    private List<Watched> watchAll(Courier courier, String check, JsonNode nodes) {
+        return run.target().uris().stream()
+                .gather(Gatherers.mapConcurrent(run.target().uris().size(), uri -> watch(courier, uri, check, nodes)))
+                .toList();
+    }
+
+    private Watched watch(Courier courier, URI uri, String check, JsonNode nodes) {
         JsonNode listed = nodes.valueStream()
                 .filter(node -> node.path("uri").asText().equals(uri.toString()))
                 .findAny()
@@ -80,7 +98,7 @@ public record OperatorFaults(Run run, RunClock clock) {
         return new Watched(
                 listed.path("id").asText(uri.getAuthority()),
                 listed.path("zone").asText(),
-                absences(courier, uri));
+                absences(courier, uri, check));
     }
 
     /** The node, or the zone, that was out for longest at the fault's time. A zone is out only if all its nodes are. */
@@ -124,15 +142,15 @@ public record OperatorFaults(Run run, RunClock clock) {
     }
 
     /** Each begins when the node was last seen ready. */
-    private List<Absence> absences(Courier courier, URI node) {
+    private List<Absence> absences(Courier courier, URI node, String check) {
         List<Absence> absences = new ArrayList<>();
         long end = micros(run.workload().durationSeconds());
         long lastReady = 0;
         boolean absent = false;
         for (long at = 0; at < end; at = Math.max(at + EVERY_MICROS, clock.micros())) {
             clock.sleepUntil(at);
-            boolean ready = ClusterMeter.ask(courier, node, Message.of("GET", "/readyz?min-weight=1"))
-                    .succeeded();
+            boolean ready =
+                    ClusterMeter.ask(courier, node, Message.of("GET", check)).succeeded();
             if (ready && absent) {
                 absences.add(new Absence(lastReady / 1e6, at / 1e6));
             }

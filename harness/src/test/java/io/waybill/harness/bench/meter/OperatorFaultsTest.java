@@ -2,11 +2,23 @@ package io.waybill.harness.bench.meter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import io.waybill.cli.Ports;
 import io.waybill.harness.bench.meter.OperatorFaults.Absence;
 import io.waybill.harness.bench.meter.OperatorFaults.Watched;
 import io.waybill.harness.bench.report.Outage;
+import io.waybill.harness.bench.worker.RunClock;
+import io.waybill.harness.bench.workload.Mode;
+import io.waybill.harness.bench.workload.Run;
+import io.waybill.harness.bench.workload.Workload;
 import io.waybill.harness.bench.workload.Workload.Fault;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +51,34 @@ class OperatorFaultsTest {
     void aNodesLossNamesTheOneThatWasOutLongest() {
         assertThat(seen(Fault.Target.LEADER, N1, N2, ELECTING).orElseThrow().victims())
                 .containsExactly("n1");
+    }
+
+    @Test
+    void aReadyNodeWithoutWeightCountsAsSlowedButNotAsFrozen() throws IOException {
+        var address = new InetSocketAddress(
+                InetAddress.ofLiteral(Ports.HOST), Ports.claimFree().http(1));
+        HttpServer node = HttpServer.create(address, 0, "/", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(exchange.getRequestURI().getQuery() == null ? 200 : 503, 2);
+                exchange.getResponseBody().write(new byte[] {'{', '}'});
+            }
+        });
+        node.start();
+        try {
+            Fault frozen = new Fault(0, 5, Fault.Action.PAUSE, Fault.Target.LEADER);
+            Fault slowed = new Fault(0, 5, Fault.Action.STARVE, Fault.Target.LEADER);
+            var workload =
+                    new Workload(1, 5, 0, Workload.BlobLatency.NONE, 0, List.of(), List.of(), List.of(frozen, slowed));
+            var target = new Run.Target(
+                    List.of(URI.create("http://" + Ports.HOST + ":" + address.getPort())), true, Map.of());
+            Run run = new Run("", workload, Mode.plain(false), target, "", "", Map.of(), 0, true, List.of(), null);
+
+            assertThat(new OperatorFaults(run, RunClock.startingAt(Instant.now().plusSeconds(2))).observe())
+                    .extracting(Outage::fault)
+                    .containsExactly(slowed);
+        } finally {
+            node.stop(0);
+        }
     }
 
     private static Optional<Outage> seen(Fault.Target target, Watched... nodes) {
