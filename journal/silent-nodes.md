@@ -21,7 +21,7 @@ The events of a run at a tenth of the peak showed three causes.
 | HAProxy as its own client | Chosen. The inner hop is shut down and the outer resends. `error-status L7OKC` makes a 503 drain a node, so only silence cuts. What cannot be resent takes one hop and is never cut |
 
 It costs HAProxy a second hop, which we did not measure. A node whose checks take over 0.4 s twice running also loses its requests, though it may only be busy. A request is resent
-twice at most for that, and if all nodes are silent, any of them is used.
+three times at most for that, and if all nodes are silent, any of them is used. [An outside check](outside-check-of-silent-nodes.md) found six gaps in this, which are closed.
 
 The generator's stand-in for the balancer was changed to do the same, so its figures for a freeze hold only behind such a balancer.
 Iceberg's unaided clients go through HAProxy itself, as does `HaProxySilenceTest`.
