@@ -68,6 +68,9 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
                     staying.addAll(task.deletes());
                 }
             }
+            // Writers change mostly the newest files, and one such change spoils its whole group.
+            chosen.sort(Comparator.comparing(
+                    task -> task.file().dataSequenceNumber(), Comparator.nullsFirst(Comparator.naturalOrder())));
             groups.addAll(packer.pack(chosen, FileScanTask::length));
         }
         groups.removeIf(group -> group.size() == 1 && !hasManyDeletes(group.get(0)));

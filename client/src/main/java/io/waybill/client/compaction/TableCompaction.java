@@ -31,9 +31,6 @@ import org.apache.iceberg.io.CloseableIterable;
  * lost if a row of its files is deleted by position before it lands. It ends though writers never stop.
  */
 final class TableCompaction {
-    /** One task reads a group's files one after another. */
-    private static final int MAX_GROUP_FILES = 200;
-
     private static final int MAX_LOST_ROUNDS = 5;
 
     private final Supplier<Table> loader;
@@ -41,8 +38,7 @@ final class TableCompaction {
     private final Budget budget;
     private Round.Result total = Round.Result.NONE;
     private int manifestsRewritten;
-    private int groupFiles = MAX_GROUP_FILES;
-    private int groupsPerCore = 1;
+    private RoundSize size = RoundSize.FIRST;
 
     /** @param loader gives a new object of the table at each call */
     TableCompaction(Supplier<Table> loader, Spark spark, Budget budget) {
@@ -94,20 +90,10 @@ final class TableCompaction {
                     .run(spark.actions(), groups, spark.parallelism());
             total = total.plus(round);
             lostRounds = round.dataFilesRemoved() == 0 ? lostRounds + 1 : 0;
-            sizeNextRound(round, 4 * planningNanos > System.nanoTime() - start);
+            int tried = groups.stream().mapToInt(List::size).sum();
+            size = size.next(tried, round.dataFilesRemoved(), 4 * planningNanos > System.nanoTime() - start);
         }
         return "contested";
-    }
-
-    /** Conflicts call for shorter rounds, and a table that is slow to plan for longer ones. */
-    private void sizeNextRound(Round.Result last, boolean planningWeighs) {
-        if (last.conflicts() > 0) {
-            groupFiles = Math.max(Plan.MIN_FILES_TO_MERGE, groupFiles / 3);
-            groupsPerCore = Math.max(1, groupsPerCore / 2);
-        } else {
-            groupFiles = Math.min(MAX_GROUP_FILES, groupFiles * 2);
-            groupsPerCore = planningWeighs ? Math.min(1024, groupsPerCore * 2) : groupsPerCore;
-        }
     }
 
     private Plan plan(Table table, Snapshot snapshot) throws IOException {
@@ -122,14 +108,14 @@ final class TableCompaction {
                 live.forEach(file -> deletes.add(file.copyWithoutStats()));
             }
         }
-        return Plan.of(files, deletes, table.specs(), targetBytes(table), groupFiles, budget.bytes());
+        return Plan.of(files, deletes, table.specs(), targetBytes(table), size.groupFiles(), budget.bytes());
     }
 
     /** They are drawn at random, so that neither a contested partition nor a second job holds up the rest. */
     private List<List<FileScanTask>> affordable(Plan plan) {
         List<List<FileScanTask>> groups = new ArrayList<>(plan.groups());
         Collections.shuffle(groups);
-        long wanted = (long) groupsPerCore * spark.parallelism();
+        long wanted = (long) size.groupsPerCore() * spark.parallelism();
         List<List<FileScanTask>> taken = new ArrayList<>();
         for (List<FileScanTask> group : groups) {
             if (taken.size() < wanted && budget.trySpend(Plan.bytesOf(group))) {

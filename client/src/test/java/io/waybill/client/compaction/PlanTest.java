@@ -2,6 +2,7 @@ package io.waybill.client.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.client.Intercepted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.Random;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseFileScanTask;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
@@ -57,6 +59,22 @@ class PlanTest {
         Plan plan = plan(List.of(file(TARGET, deletes[0]), burdened), List.of(deletes));
 
         assertThat(plan).isEqualTo(new Plan(List.of(List.of(burdened)), List.of(deletes[5]), 0, 5));
+    }
+
+    @Test
+    void theNewestFilesShareOneGroupWhateverTheirSizes() {
+        Random random = new Random(1);
+        List<FileScanTask> files = new ArrayList<>();
+        for (long i = 0; i < 1000; i++) {
+            Long sequenceNumber = i;
+            DataFile numbered = Intercepted.of(
+                    DataFile.class,
+                    file(1 + random.nextInt(1000)).file(),
+                    (method, arguments, proceed) -> method.equals("dataSequenceNumber") ? sequenceNumber : proceed.get());
+            files.add(new BaseFileScanTask(numbered, null, null, null, null));
+        }
+
+        assertThat(plan(files, List.of()).groups()).anyMatch(group -> group.containsAll(files.subList(900, 1000)));
     }
 
     @Test
