@@ -18,6 +18,9 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.ExpressionParser;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -304,6 +307,43 @@ class ValidatedCommitsTest {
         create(2);
         assertLands(sendWhileEachReadIsOvertaken(3));
         assertReplaced();
+    }
+
+    @Test
+    void aCommitFetchesNoManifestThatItsOwnerHasJustMergedOrRewritten() {
+        create(2);
+        DataFile other = append(5);
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "4").commit();
+        ObjectNode first = with(
+                "{\"kind\": \"delete\", \"removed-data-file-count\": 1}",
+                Prepared.of(table, it -> it.newDelete().deleteFile(other).commit()));
+        ObjectNode second = copyOnWrite();
+        IntStream.range(0, 600).forEach(i -> appendQuietly(i % 2 == 0 ? -1 : 9));
+        catalog.reads.clear();
+
+        assertLands(send(first));
+        assertLands(send(second));
+
+        assertThat(List.copyOf(catalog.reads)).noneMatch(file -> file.contains("/wb-m-"));
+        live.remove(other);
+        assertReplaced();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anOverwriteByFilterIsOutdatedOnlyByADeleteFileThatItsRetryWouldRemove(boolean replacesThePartition) {
+        create(2);
+        Expression filter = Expressions.and(
+                Expressions.equal("part", 1),
+                replacesThePartition ? Expressions.alwaysTrue() : Expressions.equal("id", -5L));
+        ObjectNode commit = with(
+                "{\"kind\": \"overwrite\", \"row-filter\": %s}".formatted(ExpressionParser.toJson(filter)),
+                Prepared.of(table, it -> it.newOverwrite().overwriteByRowFilter(filter).addFile(fresh).commit()));
+        table.newRowDelta().addDeletes(catalog.newDeletes(catalog.newFile(1), false, 2)).commit();
+
+        assertThat(send(commit).status()).isEqualTo(replacesThePartition ? 409 : 200);
+        table.refresh();
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-delete-files", "1");
     }
 
     @Test

@@ -223,12 +223,11 @@ public final class ManifestMerger {
         }
         // Every entry now spells out its row id, so the manifests need no new range.
         Long firstRowId = sources.getFirst().firstRowId();
-        return new Merge(
-                table,
-                sources,
-                builder.build().stream()
-                        .map(merged -> new NewManifest(merged.manifest().withFirstRowId(firstRowId), merged.bytes()))
-                        .toList());
+        List<NewManifest> results = builder.build().stream()
+                .map(merged -> new NewManifest(merged.manifest().withFirstRowId(firstRowId), merged.bytes()))
+                .toList();
+        results.forEach(manifests::remember);
+        return new Merge(table, sources, results);
     }
 
     private Optional<FileStream<LiveFile>> read(

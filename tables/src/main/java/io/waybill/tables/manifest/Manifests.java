@@ -41,12 +41,22 @@ public final class Manifests {
      */
     private final Cache<Manifest, AvroFile> recent;
 
+    /**
+     * By path, the last manifests that this node has merged or rewritten. A hot table gets one in less time than it takes
+     * to fetch one, so a validated commit that had to fetch them would never catch up with the head.
+     */
+    private final Cache<String, byte[]> built;
+
     public Manifests(Warehouse warehouse, RandomGenerator random, long cacheBytes) {
         this.warehouse = warehouse;
         this.random = random;
         this.listPrefix = "/wb-snap-" + HexFormat.of().toHexDigits((int) random.nextLong());
         this.lists = new AtomicLong(random.nextLong());
-        this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5);
+        this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5 - cacheBytes / 10);
+        this.built = CacheBuilder.newBuilder()
+                .maximumWeight(cacheBytes / 10)
+                .weigher((String _, byte[] file) -> 400 + file.length)
+                .build();
         this.recent = CacheBuilder.newBuilder()
                 .weakKeys()
                 .maximumWeight(cacheBytes / 5)
@@ -72,13 +82,20 @@ public final class Manifests {
         }
     }
 
+    /** Keeps a merged or rewritten manifest, unless it is too large to be searched under a table's lock. */
+    public void remember(NewManifest manifest) {
+        if (manifest.bytes().length <= AvroFile.FETCHED_BYTES) {
+            built.put(manifest.manifest().path(), manifest.bytes());
+        }
+    }
+
     /** Brings the small ones among some of the table's manifests into memory, so that opening them waits for no storage. */
     public void prefetch(List<Manifest> listed) {
         warehouse
                 .parallel()
                 .forEach(
                         listed.stream()
-                                .filter(it -> it.length() <= MAX_REMEMBERED_BYTES && atHand(it) == null)
+                                .filter(it -> it.length() <= MAX_REMEMBERED_BYTES && recent.getIfPresent(it) == null)
                                 .toList(),
                         it -> {
                             AvroFile file = download(it);
@@ -232,7 +249,9 @@ public final class Manifests {
 
     /** Null unless it can be read without a wait for storage. */
     public @Nullable AvroFile atHand(Manifest manifest) {
-        return recent.getIfPresent(manifest);
+        AvroFile small = recent.getIfPresent(manifest);
+        byte[] stored = small == null ? built.getIfPresent(manifest.path()) : null;
+        return stored == null ? small : AvroFile.open(manifest.path(), stored);
     }
 
     /** Unlike {@link #fetch}, this holds all of a large file, so that reading it never goes back to storage. */
@@ -241,7 +260,7 @@ public final class Manifests {
     }
 
     public AvroFile open(Manifest manifest) {
-        AvroFile file = atHand(manifest);
+        AvroFile file = recent.getIfPresent(manifest);
         return file != null ? file : fetch(manifest.path());
     }
 }

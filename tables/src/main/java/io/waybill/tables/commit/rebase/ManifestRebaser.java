@@ -351,6 +351,7 @@ public final class ManifestRebaser {
                     if (validated != null) {
                         // The next validated commit will search it, and must not wait for storage under the lock.
                         contents.put(built.manifest().path(), built.file());
+                        manifests.remember(built);
                     }
                     return built.upload(uploads);
                 })

@@ -12,6 +12,8 @@ import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
+import org.apache.iceberg.expressions.ResidualEvaluator;
+import org.apache.iceberg.expressions.StrictMetricsEvaluator;
 import org.apache.iceberg.util.ManifestFileUtil;
 import org.apache.iceberg.util.PartitionSet;
 
@@ -20,6 +22,11 @@ interface FileFilter {
     boolean mayBeIn(Manifest manifest);
 
     boolean mayBeIn(ContentFile<?> file);
+
+    /** Whether the set is known to have every row of a file that {@link #mayBeIn} has passed. */
+    default boolean coversAllOf(ContentFile<?> file) {
+        return true;
+    }
 
     static FileFilter all() {
         return new All();
@@ -102,6 +109,13 @@ interface FileFilter {
         @Override
         public boolean mayBeIn(ContentFile<?> file) {
             return forSpec(file.specId()).partitions.eval(file.partition()) && statistics.eval(file);
+        }
+
+        @Override
+        public boolean coversAllOf(ContentFile<?> file) {
+            Expression rest = ResidualEvaluator.of(table.spec(file.specId()), rows, caseSensitive)
+                    .residualFor(file.partition());
+            return new StrictMetricsEvaluator(table.schema(), rest, caseSensitive).eval(file);
         }
 
         private ForSpec forSpec(int specId) {

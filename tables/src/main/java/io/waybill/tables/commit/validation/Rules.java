@@ -141,11 +141,11 @@ final class Rules {
                 : FileFilter.partitionsOf(table, addedData);
     }
 
-    /** A retry would evaluate the filter again, and remove these files too. */
+    /** A retry would evaluate the filter again, and remove these files too. It leaves delete files that match only in part. */
     private void nothingNewIn(FileFilter replaced) {
-        for (Rule.Event event : List.of(DATA_ADDED, DELETES_ADDED)) {
-            rules.add(Rule.outdating(event, replaced, "the rows that it replaces have a new file"));
-        }
+        String complaint = "the rows that it replaces have a new file";
+        rules.add(Rule.outdating(DATA_ADDED, replaced, complaint));
+        rules.add(Rule.outdating(DELETES_ADDED, replaced, complaint).only(replaced::coversAllOf));
     }
 
     private void noNewData(FileFilter rows) {
