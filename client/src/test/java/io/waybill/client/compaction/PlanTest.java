@@ -70,7 +70,8 @@ class PlanTest {
             DataFile numbered = Intercepted.of(
                     DataFile.class,
                     file(1 + random.nextInt(1000)).file(),
-                    (method, arguments, proceed) -> method.equals("dataSequenceNumber") ? sequenceNumber : proceed.get());
+                    (method, arguments, proceed) ->
+                            method.equals("dataSequenceNumber") ? sequenceNumber : proceed.get());
             files.add(new BaseFileScanTask(numbered, null, null, null, null));
         }
 
