@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ManageSnapshots;
@@ -310,23 +311,24 @@ class ValidatedCommitsTest {
     }
 
     @Test
-    void aCommitFetchesNoManifestThatItsOwnerHasJustMergedOrRewritten() {
+    void aCommitDoesNotFetchALargeManifestThatItsOwnerHasJustRewritten() {
         create(2);
-        DataFile other = append(5);
-        table.updateProperties().set("commit.manifest.min-count-to-merge", "4").commit();
-        ObjectNode first = with(
-                "{\"kind\": \"delete\", \"removed-data-file-count\": 1}",
-                Prepared.of(table, it -> it.newDelete().deleteFile(other).commit()));
-        ObjectNode second = copyOnWrite();
-        IntStream.range(0, 600).forEach(i -> appendQuietly(i % 2 == 0 ? -1 : 9));
+        var _ = appendLargeManifest();
+        table.refresh();
+        List<ObjectNode> deletes = Stream.generate(live::removeLast)
+                .limit(4)
+                .map(file -> with(
+                        "{\"kind\": \"delete\", \"removed-data-file-count\": 1}",
+                        Prepared.of(table, it -> it.newDelete().deleteFile(file).commit())))
+                .toList();
+        // The first lands as it was built, and the owner rewrites its manifest for the second.
+        deletes.subList(0, 2).forEach(commit -> assertLands(send(commit)));
         catalog.reads.clear();
 
-        assertLands(send(first));
-        assertLands(send(second));
+        deletes.subList(2, 4).forEach(commit -> assertLands(send(commit)));
 
         assertThat(List.copyOf(catalog.reads)).noneMatch(file -> file.contains("/wb-m-"));
-        live.remove(other);
-        assertReplaced();
+        Lake.assertHolds(table, live);
     }
 
     @ParameterizedTest
@@ -338,8 +340,15 @@ class ValidatedCommitsTest {
                 replacesThePartition ? Expressions.alwaysTrue() : Expressions.equal("id", -5L));
         ObjectNode commit = with(
                 "{\"kind\": \"overwrite\", \"row-filter\": %s}".formatted(ExpressionParser.toJson(filter)),
-                Prepared.of(table, it -> it.newOverwrite().overwriteByRowFilter(filter).addFile(fresh).commit()));
-        table.newRowDelta().addDeletes(catalog.newDeletes(catalog.newFile(1), false, 2)).commit();
+                Prepared.of(
+                        table,
+                        it -> it.newOverwrite()
+                                .overwriteByRowFilter(filter)
+                                .addFile(fresh)
+                                .commit()));
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(catalog.newFile(1), false, 2))
+                .commit();
 
         assertThat(send(commit).status()).isEqualTo(replacesThePartition ? 409 : 200);
         table.refresh();

@@ -63,6 +63,21 @@ class ReusedNamesTest {
         assertThat(next).hasSize(landed ? 1 : 2);
     }
 
+    @Test
+    void onlyAMergedManifestIsAtHandByItsNameAlone() {
+        ManifestMerger merger = new ManifestMerger(manifests);
+        Uploads uploads = new Uploads(warehouse);
+        List<Manifest> written = List.of(write("job", "part-1"), write("old", "part-0"));
+        var _ = merger.shorten(table, 7, written, uploads);
+        table.addSnapshot(new SnapshotInfo(7, null, 1, 0, Map.of(), "list", 0, null, null, null), 0);
+
+        assertThat(merger.shorten(table, 8, written, uploads))
+                .singleElement()
+                .extracting(manifests::atHand)
+                .isNotNull();
+        assertThat(written).map(manifests::atHand).containsOnlyNulls();
+    }
+
     private List<String> filesOf(List<Manifest> list) {
         return list.stream()
                 .flatMap(it -> manifests.entries(it).stream())
