@@ -20,6 +20,8 @@ any reader, backup or restore point needs. It also covers just the time in which
 
 It runs only on S3. On a file system that ignores case, the partitions `p=A` and `p=a` share a directory, and a listing would show live files under names that no manifest has.
 
+It lists nothing outside the table's location. At first it did, and [took the live files](outside-check-of-managed-tables.md) of another catalog's table with the same `write.data.path`.
+
 ## Paused sinks
 
 | Rule | Why not |

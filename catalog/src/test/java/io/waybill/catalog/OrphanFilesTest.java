@@ -54,7 +54,7 @@ class OrphanFilesTest {
     @ValueSource(ints = {1, 2, 3})
     void everyFileThatIcebergReachesStays(int format) {
         RandomHistory history = new RandomHistory(catalog, format, properties, new Random(format));
-        sweepAfter(Duration.ZERO);
+        enrol(catalog.table("t", "owner"));
         history.grow(40);
         String orphan = catalog.touch();
         Set<String> reached = new Reachability(catalog.io).of(catalog.load("t"));
@@ -100,10 +100,25 @@ class OrphanFilesTest {
 
     @Test
     void aFileBesideTheDataAndMetadataDirectoriesStays() {
-        String kept = write(enrol().location() + "/exports/f.parquet");
+        Table table = enrol(catalog.create("t", Map.of(Managed.PROPERTY, "true")));
+        String kept = write(table.location() + "/exports/f.parquet");
+        String orphan = write(table.location() + "/data/f.parquet");
         sweepAfter(Duration.ofDays(8));
 
-        assertThat(catalog.files).contains(kept);
+        assertThat(catalog.files).contains(kept).doesNotContain(orphan);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write.data.path", "write.metadata.path"})
+    void anotherCatalogsFileStaysInAWritePathOutsideTheLocation(String property) {
+        String common = catalog.warehouse + "/common";
+        catalog.create("t", Map.of(Managed.PROPERTY, "true", property, common));
+        sweepAfter(Duration.ZERO);
+        String theirs = write(common + "/0101/0110/1001/10110010/sales/orders/f.parquet");
+        write(catalog.warehouse + "/sales/orders/metadata/v2.metadata.json");
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).contains(theirs);
     }
 
     @Test
@@ -186,7 +201,12 @@ class OrphanFilesTest {
     }
 
     private Table enrol() {
-        Table table = catalog.create("t", properties);
+        return enrol(catalog.create("t", properties));
+    }
+
+    /** It moves the table's location to the directory of the test's files. */
+    private Table enrol(Table table) {
+        table.updateLocation().setLocation(catalog.warehouse + "/data").commit();
         sweepAfter(Duration.ZERO);
         return table;
     }

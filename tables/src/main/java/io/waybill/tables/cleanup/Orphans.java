@@ -125,7 +125,8 @@ public final class Orphans {
 
     /**
      * The directories to which writers send the table's files. Only S3 has one name for each file, whereas a file system may
-     * have links or ignore case. Engines go on deleting there.
+     * have links or ignore case. Engines go on deleting there. A write path outside the location may serve another catalog's
+     * tables too, and nothing in it would show that.
      */
     private List<String> placesIn(List<String> directories) {
         String location =
@@ -135,6 +136,7 @@ public final class Orphans {
                         table.definition().metadataDirectory())
                 .filter(place -> Locations.canonical(place).startsWith("s3://"))
                 .map(LocationUtil::stripTrailingSlash)
+                .filter(place -> Locations.isUnder(location, place + "/"))
                 .filter(place -> directories.stream().anyMatch(own -> Locations.isUnder(own, place + "/")))
                 .distinct()
                 .toList();
