@@ -5,7 +5,8 @@ the event loops that receive and forward it several times that. We inferred that
 `/livez`, which never leaves its loop, agreed: it took up to 290 ms in a flood.
 
 **Now.** The same `Admission` also runs before the router. It passes on 16 requests for each loop, and then waits until every loop has looked at its connections (`Loops`).
-So a loop reads all that has come, and the line decides what goes on. Idle loops go round at once, so there is no rate to tune.
+So a loop reads all that has come, and the line decides what goes on. Only the reads of a client with over 100 recent ones are held.
+The first version held every request, [which was wrong](#holding-every-request). The sections before that one measure that version.
 
 Two smaller changes came with it. `ReconnectStorm` refuses only the first request of a connection, and only from a loop's third long round, so a thaw should not start it.
 And a node counts its carriers as its cores. One of a local cluster counted 32 where it has four, so it let 256 threads queue and called refused clients back eight times too fast.
@@ -54,8 +55,14 @@ The generator was at its limit of operations in flight in all of these.
 | --- | --- |
 | An earlier series: `6335daf` | 8,717; 1,143; 1,162 |
 | The same series, with the line at the owner | 4,477; 94; 8 |
-| Before | 427 |
-| After | 3 |
+| Before; the host withheld CPU in the last two | 427; 1,726; 1,585 |
+| After, in turn with those | 3; 3; 6 |
+
+## Holding every request
+
+We had reasoned that idle loops go round at once, so the line sets no rate. But a loop that waits 5 to 10 ms for a core passes on 1,600 to 3,200 requests a second, and
+a survivor at the peak needs 7,000 from two loops. On separate machines with the leader killed, two nodes landed 1,500 to 2,300 commits a second with cores idle, in three runs, and
+3,800 with the limit lifted. The hosts took CPU in those runs, so that cause is likely and not proved. No run on one machine had shown it. Since `b43160ae` the line holds only a flood.
 
 ## What is still missed
 
