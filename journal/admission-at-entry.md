@@ -64,6 +64,10 @@ We had reasoned that idle loops go round at once, so the line sets no rate. But 
 a survivor at the peak needs 7,000 from two loops. On separate machines with the leader killed, two nodes landed 1,500 to 2,300 commits a second with cores idle, in three runs, and
 3,800 with the limit lifted. The hosts took CPU in those runs, so that cause is likely and not proved. No run on one machine had shown it. Since `b43160ae` the line holds only a flood.
 
+**That version is not measured,** so the gains above for bursts and restarts may not hold. Our one run, on two-core nodes of a machine with a load average over 200, outlasted its time limit
+and gave no report. Its cold start fell behind, and 309 operations gave up. It then kept its rate through a flood of 14,500 loads a second. With slow blobs and eight times the rate for 15 s,
+it landed 640 to 1,040 commits a second, and 12,900 more operations gave up.
+
 ## What is still missed
 
 - **A restart of all nodes** lands nothing for 5 s and less than is offered for 5 more. That is the compiler, and [no option cures it](cold-start.md#options-when-all-nodes-restart).
