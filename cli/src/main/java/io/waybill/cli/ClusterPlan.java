@@ -174,7 +174,11 @@ public final class ClusterPlan {
     }
 
     int voterCount() {
-        return voters > 0 ? voters : nodes == 5 ? 5 : Math.min(nodes, 3);
+        return voters > 0 ? voters : usualVoters(nodes);
+    }
+
+    public static int usualVoters(int nodes) {
+        return nodes == 5 ? 5 : Math.min(nodes, 3);
     }
 
     int zoneCount() {

@@ -15,6 +15,7 @@ import io.waybill.harness.faults.node.Switches;
 import io.waybill.protocol.Ownership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
@@ -50,6 +51,7 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
         return switch (target) {
             case LEADER -> List.of(leader);
             case FOLLOWER -> List.of(mostFelt(except(List.of(leader))));
+            case NON_VOTER -> List.of(mostFelt(except(cluster.founders())));
             case LEADER_ZONE -> cluster.zoneAround(leader);
             case FOLLOWER_ZONE -> cluster.zoneAround(mostFelt(except(cluster.zoneAround(leader))));
         };
@@ -66,6 +68,7 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
             case KILL -> onEach(victims, LocalService::kill, LocalService::start);
             case STOP -> onEach(victims, LocalService::stop, LocalService::start);
             case WIPE -> onEach(victims, LocalService::wipe, LocalService::start);
+            case REMOVE -> onEach(victims, this::remove, this::add);
             case PAUSE -> onEach(victims, LocalService::pause, LocalService::resume);
             case PARTITION -> {
                 Switches.split(victims, except(victims));
@@ -76,6 +79,17 @@ record Faults(LocalCluster cluster, Layout layout, Consumer<String> say) {
             case SLOW_STORAGE -> slowDown(victims, Slowdown.SLOW_STORAGE);
             case SLOW_DISK -> slowDown(victims, Slowdown.SLOW_DISK);
         };
+    }
+
+    private void remove(LocalService node) {
+        node.stop();
+        cluster.admin().delete("/v1/admin/members/" + node.id());
+        node.wipe();
+    }
+
+    private void add(LocalService node) {
+        node.start();
+        cluster.admin().post("/v1/admin/members", Map.of("member", cluster.member(node)));
     }
 
     private Runnable slowDown(List<LocalService> victims, Slowdown how) {

@@ -61,11 +61,7 @@ final class OwnCluster {
     }
 
     Run start(Scratch scratch, Preparation preparation, Map<String, String> properties) throws IOException {
-        if (Math.min(nodes, zones) < 3
-                && preparation.workload().faults().stream()
-                        .anyMatch(fault -> fault.target().isZone())) {
-            throw new Failure.Usage("The workload loses a zone, so --zones and --nodes must be 3 or more.");
-        }
+        preparation.workload().faults().forEach(fault -> requireVictims(fault.target()));
         if (!KeyStock.fitsWithArchive(preparation.workload(), nodes, scratch.path())
                 && config.putIfAbsent("archive.location", "off") == null) {
             Console.say("The nodes keep no archive, since the disk has no room for its copy of the keys");
@@ -89,6 +85,15 @@ final class OwnCluster {
                         Stream.of(new Service("blob", false, running.blob().process()::pid)),
                         running.nodes().stream().map(node -> new Service(node.id(), true, node.process()::pid)))
                 .toList();
+    }
+
+    private void requireVictims(Fault.Target target) {
+        if (target.isZone() && Math.min(nodes, zones) < 3) {
+            throw new Failure.Usage("The workload loses a zone, so --zones and --nodes must be 3 or more.");
+        }
+        if (target == Fault.Target.NON_VOTER && nodes <= ClusterPlan.usualVoters(nodes)) {
+            throw new Failure.Usage("The workload loses a non-voter, so --nodes must be 4, or more than 5.");
+        }
     }
 
     /** Production nodes, unless a fault needs the harness's. */

@@ -46,7 +46,7 @@ public record KeyStock(AgedKeys keys) {
     /** The nodes share one copy of the keys, but one that is wiped fetches its own. */
     private static long bytesNeeded(Workload workload, int nodes) {
         long wipes = workload.faults().stream()
-                .filter(fault -> fault.action() == Fault.Action.WIPE)
+                .filter(fault -> fault.action() == Fault.Action.WIPE || fault.action() == Fault.Action.REMOVE)
                 .count();
         return workload.existingKeys() * BYTES_PER_KEY * (1 + Math.min(wipes, nodes)) + SPARE_BYTES;
     }

@@ -33,7 +33,9 @@ public record Workload(
             STARVE,
             SLOW_STORAGE,
             SLOW_DISK,
-            STOP;
+            STOP,
+            /** It is stopped and taken out of the cluster, and then added again with an empty disk. */
+            REMOVE;
 
             /** Whether its victim goes on serving. */
             public boolean onlySlows() {
@@ -44,6 +46,7 @@ public record Workload(
         public enum Target {
             LEADER,
             FOLLOWER,
+            NON_VOTER,
             LEADER_ZONE,
             FOLLOWER_ZONE;
 

@@ -178,11 +178,13 @@ public final class WorkloadFile {
                             at + 1e-9 >= quietFrom,
                             "no earlier than " + Value.plain(quietFrom) + ", when the fault before it ends");
             double length = fault.get("for_s").number(0, DAY_SECONDS);
-            faults.add(new Fault(
-                    at,
-                    length,
-                    fault.get("action").oneOf(Fault.Action.values()),
-                    fault.get("target").oneOf(Fault.Target.values())));
+            Fault.Action action = fault.get("action").oneOf(Fault.Action.values());
+            Fault.Target target = fault.get("target").oneOf(Fault.Target.values());
+            fault.get("target")
+                    .expect(
+                            action != Fault.Action.REMOVE || target == Fault.Target.NON_VOTER,
+                            "non_voter, since the action is remove");
+            faults.add(new Fault(at, length, action, target));
             quietFrom = at + length;
         }
         return faults;

@@ -64,6 +64,7 @@ class WorkloadFileTest {
             /groups/0/retry      | "Fixed"           | groups[0].retry must be one of none
             /groups/0/drop_p     | null              | groups[0].drop_p must be a number from 0 to 1
             /faults              | [{"at_s": 1, "for_s": 2, "action": "kill", "target": "leader"}, {"at_s": 2, "for_s": 1, "action": "wipe", "target": "follower"}] | faults[1].at_s must be no earlier than 3
+            /faults              | [{"at_s": 1, "for_s": 2, "action": "remove", "target": "leader"}] | faults[0].target must be non_voter
             """)
     void namesThePlaceAndTheRule(String pointer, String value, String message) throws IOException {
         Path file = Workloads.with(folder, pointer, value);
