@@ -49,6 +49,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -251,7 +252,9 @@ final class Replication implements AutoCloseable {
     }
 
     private NodeOptions options(Path folder) {
-        return settings.apply(new RaftCalls.Options(network, elections, forkAlarm, engine.gate()), config, folder);
+        BooleanSupplier votes = () -> engine.roster().voters().contains(config.self());
+        return settings.apply(
+                new RaftCalls.Options(network, elections, forkAlarm, engine.gate(), votes), config, folder);
     }
 
     private void startTalking() {

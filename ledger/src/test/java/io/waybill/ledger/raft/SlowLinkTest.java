@@ -37,7 +37,7 @@ class SlowLinkTest {
             leader.answer(Topic.FILE, (_, request) -> sendSlowly(GetFileRequest.parseFrom(request)));
             network.listen(leader, _ -> true);
             RaftCalls follower = new RaftCalls();
-            follower.init(new RaftCalls.Options(network, null, null, null));
+            follower.init(new RaftCalls.Options(network, null, null, null, () -> true));
 
             for (int offset = 0; offset < 12; offset++) {
                 assertThat(fetch(follower, node, offset).getData()).isEqualTo(contentAt(offset));

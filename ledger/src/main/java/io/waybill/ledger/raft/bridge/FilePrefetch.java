@@ -7,7 +7,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** JRaft asks for a piece of a checkpoint only once it has written the last, so the next few are asked for early. */
+/**
+ * JRaft asks for a piece of a checkpoint only once it has written the last, so a voter asks for the next few early. They
+ * queue on the leader's link, where commits then wait behind them. That is worth it only while the cluster lacks a vote, so
+ * a non-voter takes one piece at a time.
+ */
 final class FilePrefetch {
     private static final int PIECES_AHEAD = 8;
 
@@ -19,14 +23,16 @@ final class FilePrefetch {
     }
 
     synchronized CompletableFuture<GetFileResponse> get(
-            GetFileRequest piece, Function<GetFileRequest, CompletableFuture<GetFileResponse>> fetch) {
+            GetFileRequest piece,
+            boolean forVoter,
+            Function<GetFileRequest, CompletableFuture<GetFileResponse>> fetch) {
         CompletableFuture<GetFileResponse> wanted = ahead.remove(piece);
         if (wanted == null) {
             ahead.clear(); // another file, or another try
             wanted = fetch.apply(piece);
         }
         // Most files fit in one piece. A piece past a file's end comes back empty.
-        for (int i = 1; piece.getOffset() > 0 && i <= PIECES_AHEAD; i++) {
+        for (int i = 1; forVoter && piece.getOffset() > 0 && i <= PIECES_AHEAD; i++) {
             long offset = piece.getOffset() + i * piece.getCount();
             var _ = ahead.computeIfAbsent(piece.toBuilder().setOffset(offset).build(), fetch);
         }

@@ -35,6 +35,7 @@ import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,8 +49,11 @@ public final class RaftCalls implements RpcClient {
         private final Elections elections;
         private final ForkAlarm forkAlarm;
         private final CommitGate gate;
+        private final BooleanSupplier votes;
 
-        public Options(Network network, Elections elections, ForkAlarm forkAlarm, CommitGate gate) {
+        public Options(
+                Network network, Elections elections, ForkAlarm forkAlarm, CommitGate gate, BooleanSupplier votes) {
+            this.votes = votes;
             this.gate = gate;
             this.network = network;
             this.elections = elections;
@@ -113,6 +117,7 @@ public final class RaftCalls implements RpcClient {
             case GetFileRequest wanted ->
                 prefetch.get(
                         wanted,
+                        node.votes.getAsBoolean(),
                         piece -> new Call(node.network, call.peer, piece, FilePrefetch.patience(timeoutMillis))
                                 .send(Topic.FILE, GetFileResponse.parser()));
             default -> CompletableFuture.failedFuture(new UnsupportedOperationException());
