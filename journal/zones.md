@@ -1,0 +1,99 @@
+# Zones
+
+## The problem
+
+With twelve nodes in three zones, three tables in eleven had their standby in their owner's zone. The loss of that zone would hand them to cold nodes, just when cores are shortest.
+Nothing told an operator that two voters shared a zone, and no test could lose several nodes at once.
+
+## Who owns a table
+
+Released clients compute owners too, and must still find them in a healthy cluster.
+
+| Option | Verdict |
+| --- | --- |
+| Hash to a zone, and then to a node in it | Every released client would go to the wrong node in 11 cases of 12. Zones of unequal size would also get equal shares |
+| Leave the hash, and keep two standbys: the next node, and the next in another zone | No client changes, but standbys would read and cache 27% more |
+| Leave the hash, and keep the only standby in another zone | The commoner fault, one node's death, would then find three tables in eleven cold |
+| **Keep the first owner, and pass over its neighbours when a table has to leave it** | Chosen. One standby serves both faults |
+
+Old and new clients agree while all is well, and also while a whole zone is out. They differ only while single nodes are out or slow, on three in eleven of the tables that those have lost, and that costs a hop.
+A rule of "always another zone" would give a dead node's tables to nodes that have just started, if the other zones have no others. So it holds only while a preferred node has a weight of 50.
+
+A lopsided layout is its weak case: a zone's only node stands by for all tables of a large zone, if there is no third. The status warns of such a layout.
+
+## Where a zone is kept
+
+| Option | Verdict |
+| --- | --- |
+| In the member's name, in Raft's configuration | Nodes of 6335daf could not parse it, and giving an existing node a zone would mean replacing it |
+| In the answer to a ping | The least code. But a node that starts after a member has died never learns that member's zone, and would choose other owners than its peers for as long as it stays dead. Two owners undo each other's commits |
+| **In a row that each node writes for itself** | Chosen. It waits for cluster format 2, so no old node is ever a member while zones count |
+
+## Voters
+
+The cluster does not move votes by itself. A voter that looks dead may only be cut off, and replacing each voter that a zone's outage takes would leave two in one zone afterwards.
+`member replace ID` chooses by one rule, the zone with the fewest other voters, which both refills a zone and spreads crowded voters. It refuses an even number of voters,
+because a repeat after an interruption would otherwise promote a second successor.
+
+## Twelve nodes on one machine
+
+We meant to have twelve cores to ourselves, and found afterwards that a test suite had taken more than half of them. So **these runs say nothing about latency.** They ran
+`workloads/zones.json`, shortened, without the optimizing compiler.
+
+| Commits a second offered | Faults of the leader's zone | Result |
+| --- | --- | --- |
+| 300 | Kill; partition | Overloaded from the first second. Mostly under 70 a second landed, and over 56,000 operations gave up. We stopped it before its check |
+| 60 | Kill; partition | Just overloaded before the faults, and 987 gave up. A time limit ended it during its check |
+
+`faults --nodes 6 --zones 3` with nine losses of a zone, three of each kind, kept every promise.
+
+### Nodes gave up their tables one after another
+
+The first run was useful all the same. Within 15 s of the kill, **each of the eight survivors cut its weight to 0**, and afterwards one to three nodes at a time owned everything.
+We had believed that the median made this impossible, since the faster half always keeps its tables. That holds at each instant. But a node without tables is idle, the idle ones
+soon set the median, and a node that was cut rests before it grows again. The rule that spares a busy node did not apply, because these waited for cores that others used.
+A full link would do the same on separate machines.
+
+Now a late node counts as busy whenever half of those that answer are under 50. In the model of twelve nodes, fewer than six were left as owners after 53 s before the change, and never after it.
+
+The rule that a node which lags for 1.5 s loses its tables has no such bound. It did not show here, but it once [took 24 owners down to 3](set-aside/diskless-nodes.md#the-collapse-at-ten-times-the-peak).
+We left it, since nodes that answer pings and cannot reach the leader must lose their tables however many they are. Watch for it on separate machines.
+
+### What twelve nodes cost each one
+
+From 15 s of the second run, before its faults, in thousandths of a core. The code was not optimized, so these are upper bounds for that rate.
+
+| | Three voters | Three non-voters | Grows with |
+| --- | --- | --- | --- |
+| Pings, dry runs and weights | 8 to 10 | 9 to 11 | Nodes |
+| Marks, notes and surveys of the voters | 14 to 23 | 7 to 8 | Nodes, on a voter |
+| Read indexes | 7 to 8 | 3 to 5 | Nodes, on a voter, since a non-voter asks all three |
+| Sending the log | 4 to 11, as the leadership moved | 0 | Rounds times nodes |
+| The connections between nodes, forwarding included | 26 to 30 | 19 to 26 | Messages |
+| Sweeps and standby, for 501 tables | 1 | 1 to 2 | All changed tables, which every node lists |
+| Loans | Under 1 | Under 1 | Transactions |
+
+None of it was worth changing. The commit rule concerns only the three voters, whatever the number of nodes. [The ceilings](ceilings.md) have what grows with the rate.
+
+## A new node's copy
+
+A node that copied a checkpoint kept nine pieces of 2 MB under way. On a link of 1 Gbit/s that is a queue of up to 150 ms, in front of the leader's commits.
+
+| Option | Verdict |
+| --- | --- |
+| A fixed rate | No one figure suits all links, and a low one never ends: at 12,000 commits a second a node must copy about 120 GB within the 16 minutes of log that the others hold |
+| Copy from a neighbour, or from the archive | Spares the leader altogether, but is a second way to install a checkpoint |
+| **A non-voter asks for one piece at a time** | Chosen. The queue is at most 2 MB, and the rate follows the link. A voter still hurries |
+
+We ran four nodes whose loopback was limited to 1 Gbit/s, with 12 million keys, fast blobs and 100 appends a second. The generator removed the non-voter and added it again.
+The machine was very busy, and the first 15 s of each run were still warming up, so we compare with the last window of 5 s before the copy.
+
+| | Commit p99 before, ms | In the windows during the copy | Highest p50 of a second | From the copy's start until it served |
+| --- | --- | --- | --- | --- |
+| Nine pieces | 237 | 634, 521, 317 | 233 | 19 s |
+| One piece | 103 | 133, 93, 73 | 77 | 18 s |
+| Nine pieces | Void: the machine was too busy to create the tables | | | |
+| One piece | 246 | 305 | 160 | Over 26 s, when the run ended |
+
+In the last run the link's queue was at most 13 ms in samples 200 ms apart. That is one run against two, on a noisy machine, and the link's limit was shared by all traffic.
+The leader also reads its whole checkpoint once to check it, at full speed, which we left. It could hurt on a disk with a low limit on throughput.
