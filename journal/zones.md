@@ -37,13 +37,17 @@ because a repeat after an interruption would otherwise promote a second successo
 
 ## Twelve nodes on one machine
 
-We meant to have twelve cores to ourselves, and found afterwards that a test suite had taken more than half of them. So **these runs say nothing about latency.** They ran
+We meant to have twelve cores to ourselves, and found afterwards that a test suite had taken more than half of them. So **all three runs are void.** They ran
 `workloads/zones.json`, shortened, without the optimizing compiler.
 
 | Commits a second offered | Faults of the leader's zone | Result |
 | --- | --- | --- |
 | 300 | Kill; partition | Overloaded from the first second. Mostly under 70 a second landed, and over 56,000 operations gave up. We stopped it before its check |
 | 60 | Kill; partition | Just overloaded before the faults, and 987 gave up. A time limit ended it during its check |
+| 60, with the change below and a less busy machine | Kill; freeze, both applied as an operator would | Nobody gave up, and no promise was broken. Each fault cost one election, and a gap of 766 and 959 ms |
+
+In the third, the commits' p99 was 809 ms before the kill, 1,184 in the 3 s after it, and at most 1,307 later, which is 1.6 times and so over the limit of 1.5.
+For the freeze it was 686, 1,240 and 994. One transaction of a real stock client took 7.1 s. The leader used 0.8 of a core, and the others 0.35 to 0.5.
 
 `faults --nodes 6 --zones 3` with nine losses of a zone, three of each kind, kept every promise.
 
