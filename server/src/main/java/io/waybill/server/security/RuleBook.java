@@ -26,7 +26,9 @@ final class RuleBook {
     private static final Duration WAIT_FOR_MAJORITY = Duration.ofSeconds(1);
 
     private static final Duration MAX_TIME_ALONE = Duration.ofHours(1);
-    private static final Rules ONLY_ADMIN = new Rules(List.of(), List.of(), List.of(), false);
+
+    /** What a node goes by while it has not lately caught up with a majority. */
+    static final Rules ONLY_ADMIN = new Rules(List.of(), List.of(), List.of(), false);
 
     private final Ledger ledger;
     private final Revocations revocations;

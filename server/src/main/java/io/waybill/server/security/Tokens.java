@@ -98,7 +98,12 @@ final class Tokens {
     }
 
     Issued issue(Rules rules, String principal) {
-        return new Issued(sign(claims(rules, principal, nowMillis.getAsLong() + lifetime.toMillis())), lifetime);
+        long now = nowMillis.getAsLong();
+        if (rules.equals(RuleBook.ONLY_ADMIN)) {
+            // The ledger's time is then that of an empty or old disk, so every other node would find the token expired.
+            now = Math.max(now, System.currentTimeMillis());
+        }
+        return new Issued(sign(claims(rules, principal, now + lifetime.toMillis())), lifetime);
     }
 
     /**

@@ -112,6 +112,21 @@ class EndedAccessTest {
     }
 
     @Test
+    void aTokenFromANodeWithAnEmptyDiskLastsALifetimeOnceItHasCaughtUp() {
+        long present = now.getAndSet(0);
+        alone = true;
+        String token = tokenOf(logIn("admin", SECRET));
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);
+
+        alone = false;
+        now.set(present);
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);
+
+        now.set(System.currentTimeMillis() + LIFETIME.toMillis());
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(401);
+    }
+
+    @Test
     void aNodeThatIsCutOffShowsItsMonitoringToNoRemovedPrincipal() {
         String token = cutOffAfterLogin();
 
