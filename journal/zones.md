@@ -81,7 +81,7 @@ None of it was worth changing. The commit rule concerns only the three voters, w
 
 ## A new node's copy
 
-A node that copied a checkpoint kept nine pieces of 2 MB under way. On a link of 1 Gbit/s that is a queue of up to 150 ms, in front of the leader's commits.
+A node that copied a checkpoint kept nine pieces of 2 MB under way. On a link of 1 Gbit/s that could be a queue of 150 ms, in front of the leader's commits.
 
 | Option | Verdict |
 | --- | --- |
@@ -98,6 +98,11 @@ The machine was very busy, and the first 15 s of each run were still warming up,
 | One piece | 103 | 133, 93, 73 | 77 | 18 s |
 | Nine pieces | Void: the machine was too busy to create the tables | | | |
 | One piece | 246 | 305 | 160 | Over 26 s, when the run ended |
+| Nine pieces, on a quieter machine | 69 | 164, 183, 125 | 84 | 9 s |
+| One piece, likewise | 32 | 81, 76, 48 | 45 | 13 s |
 
-In the last run the link's queue was at most 13 ms in samples 200 ms apart. That is one run against two, on a noisy machine, and the link's limit was shared by all traffic.
+The last two are the fairest pair. The copy now adds about 50 ms to the p99 where it added 115, and takes half as long again. **With fast blobs that is still 2.5 times the p99, over the limit of 1.5.**
+With slow blobs 50 ms would be within it, but we did not run that. The slowest commit, at 563 ms, came in the second in which the new node began to serve. Removing the node took the p99 from 45 to 60 ms, and from 81 to 68.
+
+We were wrong about the queue. Samples of it 200 ms apart reached 18 ms with nine pieces and 12 ms with one, and never 150. So the gain is more likely from the lower rate. The link's limit was shared by all traffic, so a commit crossed it several times.
 The leader also reads its whole checkpoint once to check it, at full speed, which we left. It could hurt on a disk with a low limit on throughput.
