@@ -27,10 +27,11 @@ Each run had six freezes of 0.5 to 10 s, 8 s of stutter, a kill, a kill of a fro
 
 | Configuration | Operations | Landed twice, or lost | Refused but landed | Unknown | Of those, at a planned stop |
 | --- | --- | --- | --- | --- | --- |
-| Before, TLS | 4,942 | 0 | 0 | 10 | 6 |
+| Before, TLS | 4,941 | 0 | 0 | 10 | 6 |
 | Before, plain | 5,027 | 0 | 1 | 6 | 0 |
 | All but the drop's key and the 429, TLS | 6,036 | 0 | 1 | 5 | 0 |
 | After, plain | 6,769 | 0 | 0 | 3 | 0 |
+| After, TLS, at a load average near 100 | 8,873 | 0 | 0 | 1 | 0 |
 
 The first run lacks PyIceberg's commits, through a mistake in the rig. In the last rows, each unknown is a large or keyless change whose node was killed.
 
@@ -63,7 +64,8 @@ is taken to fit, so at a silent node it gets a 502 instead of waiting.
 
 ## Older scripts that no longer set themselves up
 
-Each property holds in an adapted copy.
+Each property holds in an adapted copy. At 70c53e48, with clock jumps believed, 14 of the 18 scripts on deletion hold as they are, and three more when adapted.
+The last is the encrypted table's, whose check of deletion holds.
 
 | Script's subject | Why it stopped | Adaptation |
 | --- | --- | --- |
