@@ -29,21 +29,21 @@ To refuse the login instead would lock the operator out of `trust-disk`.
 
 ## What held
 
-Each of two runs began on 6335daf and upgraded node by node. It then killed, froze, cut off and wiped the leader and a follower in turn, and killed all three. It lost every disk twice:
+Each of three runs began on 6335daf and upgraded node by node. It then killed, froze, cut off and wiped the leader and a follower in turn, and killed all three. It lost every disk twice:
 the first restore went back to before a member left its group, and the second came before any takeover. Nine writers appended, as appenders once upgraded, four of them to two tables at once.
-One more created, renamed and dropped tables. Every request went to a random node and was recorded. The load was light, under 100 commits a second. The second run had all the fixes above but the token's.
+One more created, renamed and dropped tables. Every request went to a random node and was recorded. The load was light, under 50 commits a second on average. The second run showed the token's fault, and the third had every fix above.
 
-| Promise | Check | First run | Second |
-| --- | --- | --- | --- |
-| Each event once and in order | Acknowledged changes against the events, real time, the tables' histories, and each answer with `more` false | 8,352 | 7,886 |
-| Any node and any cursor give the same | Followers: of all, from the middle of pages, of one table, and with two tables' grants | 4 agreed | 4 agreed |
-| Never a gap | Each follower got 410 at each restore, and no cursor before the last node's upgrade | 8 of 8 | 8 of 8 |
-| A load of several tables is whole, current and at its cursor | Loads of seven tables, against the transactions and events | 5,943 | 6,076 |
-| Leaving a group holds | Members who left, most during a fault. Events, loads, health and signing were tried after both restores, and at the frozen or cut-off node | 10 | 10 |
-| Replicas agree | Comparisons of three hashes | 15 | 15 |
-| A restored cluster archives at once | Acknowledged changes lost at the second disaster, none of them a drop | 7, in 103 ms | 1, in 7 ms |
-| An archive without its end is refused | Its last three pieces were moved away, and later back | Held | Held |
-| The clients follow through faults | The Python client and the command line, up to the first restore | Not run | All 3,473 events |
+| Promise | Check | First run | Second | Third |
+| --- | --- | --- | --- | --- |
+| Each event once and in order | Acknowledged changes against the events, real time, the tables' histories, and each answer with `more` false | 8,352 | 7,886 | 12,051 |
+| Any node and any cursor give the same | Followers: of all, from the middle of pages, of one table, and with two tables' grants | 4 agreed | 4 agreed | 4 agreed |
+| Never a gap | Each follower got 410 at each restore, and no cursor before the last node's upgrade | 8 of 8 | 8 of 8 | 8 of 8 |
+| A load of several tables is whole, current and at its cursor | Loads of seven tables, against the transactions and events | 5,943 | 6,076 | 6,517 |
+| Leaving a group holds | Members who left, most during a fault. Events, loads, health and signing were tried after both restores, and at the frozen or cut-off node | 10 | 10 | 10 |
+| Replicas agree | Comparisons of three hashes | 15 | 15 | 15 |
+| A restored cluster archives at once | Acknowledged changes lost at the second disaster, none of them a drop | 7, in 103 ms | 1, in 7 ms | 1, in 28 ms |
+| An archive without its end is refused | Its last three pieces were moved away, and later back | Held | Held | Held |
+| The clients follow through faults | The Python client and the command line, up to the first restore | Not run | All 3,473 events | All 5,457 |
 
 These held on a cluster without faults:
 
