@@ -25,9 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    /** As long as HAProxy's two checks and the pause between them. */
-    private static final long CHECK_TIMEOUT_MILLIS = 820;
-
+    private static final long CHECK_TIMEOUT_MILLIS = 2000;
+    private static final int MISSES_FOR_SILENCE = 2;
     private static final int RESEND_LIMIT = 120_000;
 
     private record Waiter(URI node, CompletableFuture<Void> cut) {}
@@ -95,17 +94,16 @@ public final class Balancer implements AutoCloseable {
     }
 
     private void watch(URI node, String check, Set<URI> failing) {
-        boolean isUp = true;
+        long misses = 0;
         while (!closed) {
             Reply<Body> reply = checks.send(HttpMethod.GET, node, check, Map.of(), null);
+            misses = reply.status() == 0 ? misses + 1 : 0;
             if (reply.isFinal()) {
                 failing.remove(node);
-                isUp = true;
-            } else {
+            } else if (misses == 0) {
                 failing.add(node);
-            }
-            if (isUp && reply.status() == 0) {
-                isUp = false;
+            } else if (misses == MISSES_FOR_SILENCE) {
+                failing.add(node);
                 LOG.info("{} is silent: {}", node, reply.problem());
                 down.add(node);
                 waiting.stream()
