@@ -66,6 +66,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The collector deletes what only a managed table's expired snapshots reach, and nothing else. */
 class ManagedTablesTest {
@@ -650,6 +651,20 @@ class ManagedTablesTest {
                 .formatted(catalog.load("t").metadataFileLocation());
 
         assertThat(catalog.send(Operation.REGISTER_TABLE, "", body).status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail("A look asks who owns its table only as it begins, so the next owner's runs beside it")
+    void aNodeThatLosesATableStopsReadingItsHistory() {
+        managedTable();
+        IntStream.range(0, 100).forEach(_ -> catalog.append("t"));
+        expire(_ -> true);
+        makeDue();
+        catalog.reads.clear();
+
+        catalog.owner.sweep(Chore.COLLECTION, _ -> catalog.reads.isEmpty());
+
+        assertThat(catalog.reads.size()).isBetween(1, 99);
     }
 
     private Reply load(String tag) {

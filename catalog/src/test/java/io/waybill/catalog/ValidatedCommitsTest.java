@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -353,6 +354,31 @@ class ValidatedCommitsTest {
         assertThat(send(commit).status()).isEqualTo(replacesThePartition ? 409 : 200);
         table.refresh();
         assertThat(table.currentSnapshot().summary()).containsEntry("total-delete-files", "1");
+    }
+
+    @Test
+    @ExpectedToFail("Each commit reads again every rival that removed files, however many have searched it before")
+    void commitsFromOneOldSnapshotShareTheSearchOfItsRemovers() {
+        create(2);
+        DataFile other = append(0);
+        ObjectNode first = copyOnWrite();
+        ObjectNode second = with(
+                "{\"kind\": \"rewrite\"}",
+                Prepared.of(
+                        table,
+                        it -> it.newRewrite()
+                                .deleteFile(other)
+                                .addFile(catalog.newFile(0))
+                                .commit()));
+        IntStream.range(0, 40)
+                .forEach(_ -> table.newDelete().deleteFile(append(9)).commit());
+        catalog.failOver();
+        assertLands(send(first));
+        catalog.reads.clear();
+
+        assertLands(send(second));
+
+        assertThat(catalog.reads.size()).isLessThan(30);
     }
 
     @Test
