@@ -46,7 +46,9 @@ import org.junit.jupiter.api.io.TempDir;
 class WindowBenchmark {
     private static final int SNAPSHOTS = Integer.getInteger("snapshots", 1_000_000);
     private static final int WINDOW = 200;
-    private static final int ROUNDS = Integer.getInteger("rounds", 10);
+    /** For each client. The catalog expires snapshots about every 30 s, so a shorter time may miss that. */
+    private static final Duration MEASURED = Duration.ofSeconds(Integer.getInteger("seconds", 30));
+
     private static final int COMMITS_PER_TURN = 50;
     private static final int DEATHS = Integer.getInteger("deaths", 6);
     private static final Schema SCHEMA = new Schema(Types.NestedField.optional(1, "id", Types.LongType.get()));
@@ -144,9 +146,15 @@ class WindowBenchmark {
 
     /** The first rounds only warm the JVMs up. */
     private void inTurns(String what, Consumer<TableIdentifier> commit) {
-        for (int round = -ROUNDS / 3; round < ROUNDS; round++) {
+        inTurns("warming up", MEASURED.dividedBy(5), commit);
+        inTurns(what, MEASURED, commit);
+    }
+
+    private void inTurns(String what, Duration duration, Consumer<TableIdentifier> commit) {
+        long start = System.nanoTime();
+        for (int round = 0; System.nanoTime() - start < duration.toNanos(); round++) {
             for (int turn = 0; turn < 2; turn++) {
-                time(round < 0 ? "warming up" : what, (round + turn) & 1, COMMITS_PER_TURN, commit);
+                time(what, (round + turn) & 1, COMMITS_PER_TURN, commit);
             }
         }
     }
@@ -195,12 +203,13 @@ class WindowBenchmark {
         for (int table = 0; table < 2 && !samples.millis.get(table).isEmpty(); table++) {
             List<Double> sorted = samples.millis.get(table).stream().sorted().toList();
             System.out.printf(
-                    "%-38s %-4s n %4d  p50 %6.1f  p99 %6.1f  nodes' CPU %6.2f ms%n",
+                    "%-38s %-4s n %4d  p50 %6.1f  p99 %6.1f  max %6.1f  nodes' CPU %6.2f ms%n",
                     what,
                     table == 0 ? "long" : "new",
                     sorted.size(),
                     sorted.get(sorted.size() / 2),
                     sorted.get(sorted.size() * 99 / 100),
+                    sorted.getLast(),
                     samples.cpuMillis[table] / sorted.size());
         }
     }
