@@ -89,11 +89,19 @@ public final class Expirer {
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Expiry expiry;
         do {
-            expiry = new Expiry(pipeline.preview(tableId), ledger.rows(), managed::retention, managed::grace);
-        } while (expiry.isDue()
-                && pipeline.maintain(changed, expiry, basis.conditions()) != null
-                && expiry.hasMore()
-                && ledger.now() < deadline);
+            TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
+            expiry = new Expiry(pipeline.preview(tableId), committed, ledger.rows(), managed::retention, managed::grace);
+        } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
+        return true;
+    }
+
+    /** Returns whether all of its batches landed with time to spare. */
+    private boolean carryOut(Expiry expiry, Changed changed, Transaction basis, long deadline) {
+        do {
+            if (pipeline.maintain(changed, expiry, basis.conditions()) == null || ledger.now() >= deadline) {
+                return false;
+            }
+        } while (expiry.hasNextBatch());
         return true;
     }
 }

@@ -49,12 +49,13 @@ public final class ExpiredSnapshots {
         find(limit);
     }
 
-    public int count() {
-        return found.size();
+    /** Oldest first. */
+    public List<Found> all() {
+        return List.copyOf(found);
     }
 
-    /** Those that may still go in a later version, or null if that takes a new search. */
-    public @Nullable List<Found> in(Draft later, @Nullable Retention wanted) {
+    /** Those among some of them that may still go in a later version, or null if that takes a new search. */
+    public @Nullable List<Found> in(Draft later, @Nullable Retention wanted, List<Found> some) {
         Lineage table = later.lineage();
         Set<Hold> known = new HashSet<>();
         for (SnapshotRef branch : branches) {
@@ -70,7 +71,7 @@ public final class ExpiredSnapshots {
         }
         Set<Long> heads =
                 later.refs().values().stream().map(SnapshotRef::snapshotId).collect(toSet());
-        return found.stream()
+        return some.stream()
                 .filter(it -> table.retains(it.id) && !heads.contains(it.id))
                 .toList();
     }

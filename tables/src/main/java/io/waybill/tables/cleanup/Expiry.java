@@ -25,6 +25,10 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Iterator;
+import com.google.common.collect.Lists;
+import io.waybill.tables.state.Mentions;
+import io.waybill.tables.state.TableState;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -36,26 +40,37 @@ import org.jspecify.annotations.Nullable;
  * Expires a table's oldest snapshots by its {@code history.expire.*} settings, and hands the files that the catalog
  * wrote for them to {@link Garbage}. In a managed table it hands the snapshots to the collector instead, which alone
  * deletes data files and the files that writers wrote.
+ *
+ * <p>Commits wait while it is applied, so it does all its searching when it is made. Each time that it is applied it then removes
+ * the next batch of what it found, oldest first. It must not be applied again after a batch that did not land.
  */
 public final class Expiry implements Change {
     /** How long after a Flink sink's last commit it can still find it by walking parent ids. Its repeats are replays after that. */
     private static final Duration STREAM_RETENTION = Duration.ofHours(24);
 
-    private static final int MAX_SNAPSHOTS_AT_ONCE = 5_000;
+    private static final int MAX_SNAPSHOTS_PER_SEARCH = 5_000;
+
+    /** A commit waits for one batch at most, and each batch costs a trip through the log. See journal/window.md. */
+    private static final int SNAPSHOTS_PER_BATCH = 250;
 
     private final List<SinkCheckpoint> checkpoints;
     private final Function<Definition, @Nullable Retention> retention;
     private final Function<Definition, @Nullable Grace> grace;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
+    private final List<Found> found;
+    private final Iterator<List<Found>> batches;
+    private final @Nullable Mentions mentions;
     private boolean overtaken;
 
     /**
      * @param preview a recent version, in which it looks for what is due
+     * @param committed a recent version that has landed
      * @param rows to list the table's streams from; one that starts later commits later than anything that expires
      */
     public Expiry(
             Draft preview,
+            TableState committed,
             Rows rows,
             Function<Definition, @Nullable Retention> retention,
             Function<Definition, @Nullable Grace> grace) {
@@ -65,7 +80,10 @@ public final class Expiry implements Change {
         Retention wanted = retention.apply(preview.definition());
         this.due = wanted == null
                 ? null
-                : new ExpiredSnapshots(preview, wanted, heldBySinks(preview), MAX_SNAPSHOTS_AT_ONCE);
+                : new ExpiredSnapshots(preview, wanted, heldBySinks(preview), MAX_SNAPSHOTS_PER_SEARCH);
+        this.found = due == null ? List.of() : due.all();
+        this.batches = Lists.partition(found, SNAPSHOTS_PER_BATCH).iterator();
+        this.mentions = found.isEmpty() ? null : Mentions.of(idsOf(found), committed, preview.lineage());
         this.hasLapsedTags = !DroppedBranches.lapsedTags(preview).isEmpty();
     }
 
@@ -87,12 +105,17 @@ public final class Expiry implements Change {
 
     /** Whether it would remove anything. */
     public boolean isDue() {
-        return due != null && (due.count() > 0 || hasLapsedTags);
+        return due != null && (!found.isEmpty() || hasLapsedTags);
     }
 
-    /** Whether it left snapshots for another. */
+    /** Whether it should be applied again, once its last batch has landed. */
+    public boolean hasNextBatch() {
+        return !overtaken && batches.hasNext();
+    }
+
+    /** Whether it left snapshots for another search. */
     public boolean hasMore() {
-        return overtaken || (due != null && due.count() == MAX_SNAPSHOTS_AT_ONCE);
+        return overtaken || found.size() == MAX_SNAPSHOTS_PER_SEARCH;
     }
 
     @Override
@@ -103,7 +126,8 @@ public final class Expiry implements Change {
     @Override
     public void applyTo(Draft draft, Uploads uploads) {
         draft.collectAfter(grace);
-        List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft.definition()));
+        List<Found> batch = batches.hasNext() ? batches.next() : List.of();
+        List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft.definition()), batch);
         overtaken = expired == null;
         if (!overtaken && hasLapsedTags) {
             DroppedBranches.lapsedTags(draft).forEach(draft::removeRef);
@@ -116,7 +140,11 @@ public final class Expiry implements Change {
         if (!draft.isCollected() && draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
             collectGarbage(draft, expired);
         }
-        draft.removeSnapshots(expired.stream().map(Found::id).toList());
+        draft.removeSnapshots(expired.stream().map(Found::id).toList(), requireNonNull(mentions));
+    }
+
+    private static Set<Long> idsOf(List<Found> snapshots) {
+        return snapshots.stream().map(Found::id).collect(Collectors.toSet());
     }
 
     /**
@@ -143,7 +171,7 @@ public final class Expiry implements Change {
     private static void collectGarbage(Draft draft, List<Found> expired) {
         Lineage table = draft.lineage();
         // A manifest that a snapshot retired is unused only if everything that stays descends from that snapshot.
-        Set<Long> gone = expired.stream().map(Found::id).collect(Collectors.toSet());
+        Set<Long> gone = idsOf(expired);
         long oldestKept = draft.list(ListKind.SNAPSHOTS)
                 .streamFrom(0)
                 .filter(entry -> !gone.contains(entry.snapshotId()))

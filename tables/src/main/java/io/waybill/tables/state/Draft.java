@@ -396,6 +396,11 @@ public final class Draft {
     }
 
     public void removeSnapshots(Collection<Long> snapshotIds) {
+        removeSnapshots(snapshotIds, Mentions.UNSEARCHED);
+    }
+
+    /** @param mentions from a search for all of these snapshots, and perhaps for others */
+    public void removeSnapshots(Collection<Long> snapshotIds, Mentions mentions) {
         RefHeads heads = new RefHeads(lineage.ancestry(), refs.values());
         List<Lineage.Landed> landed = snapshotIds.stream()
                 .filter(id -> lineage.expire(id, heads))
@@ -418,27 +423,40 @@ public final class Draft {
         lists.remove(
                 ListKind.SNAPSHOTS, landed.stream().map(Lineage.Landed::ordinal).toList());
         for (ListKind kind : List.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {
-            removeStatistics(kind, gone, 0);
+            removeStatistics(kind, gone, mentions.end(kind), lists.remaining(kind, gone, mentions));
         }
-        trimSnapshotLog(gone, landed.getLast().receipt().version());
+        trimSnapshotLog(gone, mentions);
     }
 
     /** A log with a hole would send time travel to the wrong snapshot, so all before the hole goes too. */
-    private void trimSnapshotLog(Set<Long> gone, long newestVersion) {
+    private void trimSnapshotLog(Set<Long> gone, Mentions mentions) {
         HistoryList log = list(ListKind.SNAPSHOT_LOG);
-        long lastLogged = newestVersion;
-        for (long id : gone) {
-            byte[] again = rows.get(loggedAgainKey(id));
-            if (again != null) {
-                lastLogged = Math.max(lastLogged, new Unpacker(again).number());
-                rows.delete(loggedAgainKey(id));
-            }
-        }
-        long end = log.size() < LONG_LOG ? Long.MAX_VALUE : Entry.firstOrdinalOf(lastLogged + VERSIONS_SEARCHED);
-        List<Long> holes = log.find(end, gone::contains);
+        List<Long> holes = new ArrayList<>(lists.remaining(ListKind.SNAPSHOT_LOG, gone, mentions));
+        holes.addAll(log.find(mentions.end(ListKind.SNAPSHOT_LOG), endOfMentions(log, gone, lineage), gone::contains));
+        gone.stream()
+                .map(id -> loggedAgainKey(tableId, id))
+                .filter(key -> rows.get(key) != null)
+                .forEach(rows::delete);
         if (!holes.isEmpty()) {
-            lists.remove(ListKind.SNAPSHOT_LOG, log.find(holes.getLast() + 1, _ -> true));
+            lists.remove(ListKind.SNAPSHOT_LOG, log.find(Collections.max(holes) + 1, _ -> true));
         }
+    }
+
+    /** The ordinal up to which a snapshot log is searched for some snapshots. */
+    static long endOfMentions(HistoryList log, Set<Long> snapshotIds, Lineage table) {
+        if (log.size() < LONG_LOG) {
+            return Long.MAX_VALUE;
+        }
+        long lastLogged = 0;
+        for (long id : snapshotIds) {
+            Lineage.Landed landed = table.landed(id);
+            byte[] again = table.rows().get(loggedAgainKey(table.tableId(), id));
+            lastLogged = Longs.max(
+                    lastLogged,
+                    landed == null ? 0 : landed.receipt().version(),
+                    again == null ? 0 : new Unpacker(again).number());
+        }
+        return Entry.firstOrdinalOf(lastLogged + VERSIONS_SEARCHED);
     }
 
     /** Replaces a snapshot's statistics of one kind, or removes them. */
@@ -447,14 +465,14 @@ public final class Draft {
         long start = landed == null || json == null
                 ? 0
                 : Entry.firstOrdinalOf(landed.receipt().version());
-        removeStatistics(kind, Set.of(snapshotId), start);
+        removeStatistics(kind, Set.of(snapshotId), start, List.of());
         if (json != null) {
             lists.add(kind, snapshotId, json.getBytes(UTF_8));
         }
     }
 
-    private void removeStatistics(ListKind kind, Set<Long> snapshotIds, long start) {
-        List<Entry> removed = lists.removeAbout(kind, snapshotIds, start);
+    private void removeStatistics(ListKind kind, Set<Long> snapshotIds, long start, List<Long> earlier) {
+        List<Entry> removed = lists.removeAbout(kind, snapshotIds, start, earlier);
         if (!removed.isEmpty() && isCollected()) {
             removed.forEach(entry -> Uncollected.addStatistics(this, entry));
         }
@@ -566,11 +584,11 @@ public final class Draft {
         logSnapshot(snapshotId, Math.max(added.getOrDefault(snapshotId, timeMillis), loggedAtMillis));
         Lineage.Landed landed = added.containsKey(snapshotId) ? null : lineage.landed(snapshotId);
         if (landed != null && version - landed.receipt().version() >= VERSIONS_SEARCHED) {
-            rows.put(loggedAgainKey(snapshotId), new Packer().number(version).pack());
+            rows.put(loggedAgainKey(tableId, snapshotId), new Packer().number(version).pack());
         }
     }
 
-    private byte[] loggedAgainKey(long snapshotId) {
+    private static byte[] loggedAgainKey(long tableId, long snapshotId) {
         return RowKind.LOGGED_AGAIN.of(tableId).fixed(snapshotId).pack();
     }
 

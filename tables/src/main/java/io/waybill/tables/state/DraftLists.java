@@ -2,9 +2,7 @@ package io.waybill.tables.state;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Streams;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -65,28 +63,32 @@ final class DraftLists {
     /**
      * Takes out the entries about some snapshots. A commit may do so thousands of times, so the list is searched twice at most.
      *
-     * @param start an ordinal before which there are none, which spares a long list when the snapshots are new
+     * @param start the ordinal to search from, which spares a long list
+     * @param earlier the ordinals of all such entries before that
      */
-    List<Entry> removeAbout(ListKind kind, Set<Long> snapshotIds, long start) {
+    List<Entry> removeAbout(ListKind kind, Set<Long> snapshotIds, long start, List<Long> earlier) {
         if (start < indexedFrom.computeIfAbsent(kind, _ -> start)) {
             indexes.remove(kind);
             indexedFrom.put(kind, 0L);
         }
-        ListMultimap<Long, Long> index = indexes.computeIfAbsent(kind, _ -> {
-            List<Long> ids = new ArrayList<>();
-            List<Long> ordinals = get(kind).find(indexedFrom.getOrDefault(kind, 0L), Long.MAX_VALUE, ids::add);
-            ListMultimap<Long, Long> all = ArrayListMultimap.create();
-            Streams.forEachPair(ids.stream(), ordinals.stream(), all::put);
-            return all;
-        });
-        List<Long> ordinals =
-                snapshotIds.stream().flatMap(id -> index.removeAll(id).stream()).toList();
+        ListMultimap<Long, Long> index = indexes.computeIfAbsent(
+                kind, _ -> get(kind).index(indexedFrom.getOrDefault(kind, 0L), Long.MAX_VALUE, _ -> true));
+        List<Long> ordinals = Stream.concat(earlier.stream(), snapshotIds.stream().flatMap(id -> index.removeAll(id).stream()))
+                .distinct()
+                .toList();
         List<Entry> entries = ordinals.stream()
                 .flatMap(ordinal ->
                         Stream.ofNullable(rows.get(kind.key(tableId, ordinal))).map(row -> Entry.read(ordinal, row)))
                 .toList();
         remove(kind, ordinals);
         return entries;
+    }
+
+    /** The ordinals that an earlier search found for some snapshots, and that the list still has. */
+    List<Long> remaining(ListKind kind, Set<Long> snapshotIds, Mentions mentions) {
+        return mentions.ordinals(kind, snapshotIds)
+                .filter(ordinal -> rows.get(kind.key(tableId, ordinal)) != null)
+                .toList();
     }
 
     void remove(ListKind kind, List<Long> ordinals) {

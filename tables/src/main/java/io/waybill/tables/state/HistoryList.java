@@ -2,6 +2,9 @@ package io.waybill.tables.state;
 
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Streams;
 import io.waybill.tables.Invariant;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Reservation;
@@ -72,7 +75,7 @@ public final class HistoryList {
 
     /** The entries from an ordinal on. It keeps none in memory, and passes over any that have been removed since. */
     public Stream<Entry> streamFrom(long ordinal) {
-        Stream<Chunk> all = unread == null ? chunks.stream() : Stream.concat(unread.pages(ordinal), chunks.stream());
+        Stream<Chunk> all = unread == null ? chunks.stream() : Stream.concat(unread.pages(ordinal, Long.MAX_VALUE), chunks.stream());
         return Stream.concat(
                         all.filter(chunk -> chunk.last() >= ordinal).flatMap(chunk -> chunk.entries().stream()),
                         tail.stream())
@@ -175,7 +178,7 @@ public final class HistoryList {
     /** The same, but it may pass over those before {@code start}. */
     List<Long> find(long start, long end, LongPredicate snapshotIds) {
         List<Long> found = new ArrayList<>();
-        Stream.of(unread == null ? Stream.<Chunk>empty() : unread.pages(start), chunks.stream())
+        Stream.of(unread == null ? Stream.<Chunk>empty() : unread.pages(start, end), chunks.stream())
                 .forEach(some -> some.dropWhile(chunk -> chunk.last() < start)
                         .takeWhile(chunk -> chunk.first() < end)
                         .forEach(chunk -> {
@@ -189,6 +192,15 @@ public final class HistoryList {
                 .filter(entry -> entry.ordinal() < end && snapshotIds.test(entry.snapshotId()))
                 .forEach(entry -> found.add(entry.ordinal()));
         return found;
+    }
+
+    /** The same ordinals, by their snapshots. */
+    ListMultimap<Long, Long> index(long start, long end, LongPredicate snapshotIds) {
+        List<Long> ids = new ArrayList<>();
+        List<Long> ordinals = find(start, end, id -> snapshotIds.test(id) && ids.add(id));
+        ListMultimap<Long, Long> index = ArrayListMultimap.create();
+        Streams.forEachPair(ids.stream(), ordinals.stream(), index::put);
+        return index;
     }
 
     /** The ordinals of the oldest entries. */

@@ -124,16 +124,16 @@ final class UnreadHistory {
         }
     }
 
-    /** Chunks that hold the entries from an ordinal on, read one at a time and not kept. */
-    Stream<Chunk> pages(long ordinal) {
+    /** Chunks that hold at least the entries with ordinals in {@code [from, to)}, read one at a time and not kept. */
+    Stream<Chunk> pages(long from, long to) {
         List<Chunk> all = chunks;
         if (all != null) {
             return all.stream();
         }
         Stream<List<Entry>> pages = Stream.iterate(
-                page(Math.max(ordinal, firstStored)),
+                page(Math.max(from, firstStored), to, PAGE_BYTES),
                 page -> !page.isEmpty(),
-                page -> page(page.getLast().ordinal() + 1));
+                page -> page(page.getLast().ordinal() + 1, to, PAGE_BYTES));
         return Stream.concat(front.stream(), pages.map(Chunk::uncompressed));
     }
 
@@ -149,7 +149,7 @@ final class UnreadHistory {
         int[] left = {stored};
         long next = Math.clamp(last + 1, firstStored, end());
         kind.scan(ledger.rows(), tableId, firstStored, next, filter.andThen(_ -> left[0]--));
-        List<Entry> rest = page(next);
+        List<Entry> rest = page(next, end(), 1);
         List<Entry> stillNamed = named.values().stream()
                 .filter(entry -> test.test(entry.ordinal()))
                 .toList();
@@ -207,8 +207,9 @@ final class UnreadHistory {
         return Stream.concat(front.stream(), all.stream()).toList();
     }
 
-    private List<Entry> page(long from) {
-        return from < end() ? kind.page(ledger.rows(), tableId, from, end(), PAGE_BYTES) : List.of();
+    private List<Entry> page(long from, long to, int bytes) {
+        long end = Math.min(to, end());
+        return from < end ? kind.page(ledger.rows(), tableId, from, end, bytes) : List.of();
     }
 
     private static int count(List<Chunk> chunks) {
