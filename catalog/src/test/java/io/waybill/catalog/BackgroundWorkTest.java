@@ -67,7 +67,12 @@ class BackgroundWorkTest extends OnOneTable {
         List<Long> ids = Lists.transform(catalog.load(NAME.name()).snapshots(), Snapshot::snapshotId);
         long tableId = requireNonNull(Names.tableId(catalog.ledger.rows().get(Names.key(NAME))));
         Function<Definition, Retention> retention = _ -> new Retention(1, 2);
-        Expiry expiry = new Expiry(draft(tableId), TableState.read(catalog.ledger, tableId, null), catalog.ledger.rows(), retention, _ -> null);
+        Expiry expiry = new Expiry(
+                draft(tableId),
+                TableState.read(catalog.ledger, tableId, null),
+                catalog.ledger.rows(),
+                retention,
+                _ -> null);
 
         ManageSnapshots refs = table.manageSnapshots();
         (switch (how) {

@@ -28,6 +28,7 @@ final class WatchedNode {
     final AtomicInteger readings = new AtomicInteger();
 
     final AtomicInteger rowsScanned = new AtomicInteger();
+    final Ledger ledger;
     final Catalog node;
 
     /** Holds up those who pass it until it is opened. */
@@ -77,7 +78,7 @@ final class WatchedNode {
             }
             return result;
         });
-        Ledger ledger = watch(Ledger.class, catalog.ledger, (method, call) -> {
+        this.ledger = watch(Ledger.class, catalog.ledger, (method, call) -> {
             if (method.equals("propose")) {
                 beforeProposal.run();
             }

@@ -90,7 +90,8 @@ public final class Expirer {
         Expiry expiry;
         do {
             TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
-            expiry = new Expiry(pipeline.preview(tableId), committed, ledger.rows(), managed::retention, managed::grace);
+            expiry =
+                    new Expiry(pipeline.preview(tableId), committed, ledger.rows(), managed::retention, managed::grace);
         } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
         return true;
     }

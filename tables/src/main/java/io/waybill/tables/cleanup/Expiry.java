@@ -2,6 +2,7 @@ package io.waybill.tables.cleanup;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -19,16 +20,15 @@ import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.Mentions;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
+import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Iterator;
-import com.google.common.collect.Lists;
-import io.waybill.tables.state.Mentions;
-import io.waybill.tables.state.TableState;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;

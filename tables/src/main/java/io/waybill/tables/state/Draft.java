@@ -584,7 +584,9 @@ public final class Draft {
         logSnapshot(snapshotId, Math.max(added.getOrDefault(snapshotId, timeMillis), loggedAtMillis));
         Lineage.Landed landed = added.containsKey(snapshotId) ? null : lineage.landed(snapshotId);
         if (landed != null && version - landed.receipt().version() >= VERSIONS_SEARCHED) {
-            rows.put(loggedAgainKey(tableId, snapshotId), new Packer().number(version).pack());
+            rows.put(
+                    loggedAgainKey(tableId, snapshotId),
+                    new Packer().number(version).pack());
         }
     }
 

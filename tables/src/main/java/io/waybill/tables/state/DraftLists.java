@@ -73,7 +73,8 @@ final class DraftLists {
         }
         ListMultimap<Long, Long> index = indexes.computeIfAbsent(
                 kind, _ -> get(kind).index(indexedFrom.getOrDefault(kind, 0L), Long.MAX_VALUE, _ -> true));
-        List<Long> ordinals = Stream.concat(earlier.stream(), snapshotIds.stream().flatMap(id -> index.removeAll(id).stream()))
+        List<Long> ordinals = Stream.concat(
+                        earlier.stream(), snapshotIds.stream().flatMap(id -> index.removeAll(id).stream()))
                 .distinct()
                 .toList();
         List<Entry> entries = ordinals.stream()

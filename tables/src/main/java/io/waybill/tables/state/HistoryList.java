@@ -1,8 +1,8 @@
 package io.waybill.tables.state;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Streams;
 import io.waybill.tables.Invariant;
@@ -75,7 +75,9 @@ public final class HistoryList {
 
     /** The entries from an ordinal on. It keeps none in memory, and passes over any that have been removed since. */
     public Stream<Entry> streamFrom(long ordinal) {
-        Stream<Chunk> all = unread == null ? chunks.stream() : Stream.concat(unread.pages(ordinal, Long.MAX_VALUE), chunks.stream());
+        Stream<Chunk> all = unread == null
+                ? chunks.stream()
+                : Stream.concat(unread.pages(ordinal, Long.MAX_VALUE), chunks.stream());
         return Stream.concat(
                         all.filter(chunk -> chunk.last() >= ordinal).flatMap(chunk -> chunk.entries().stream()),
                         tail.stream())

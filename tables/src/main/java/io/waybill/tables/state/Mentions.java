@@ -28,8 +28,8 @@ public final class Mentions {
         found.ends.put(ListKind.SNAPSHOT_LOG, Math.min(next, logEnd));
         found.ends.put(ListKind.STATISTICS, next);
         found.ends.put(ListKind.PARTITION_STATISTICS, next);
-        found.ends.forEach((kind, end) ->
-                found.ordinals.put(kind, committed.list(kind).index(0, end, snapshotIds::contains)));
+        found.ends.forEach(
+                (kind, end) -> found.ordinals.put(kind, committed.list(kind).index(0, end, snapshotIds::contains)));
         return found;
     }
 
