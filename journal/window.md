@@ -45,7 +45,7 @@ is told by its class's name, and gets a whole one.
 
 ## What still costs a whole list
 
-- An expiry searches all statistics entries under the table's lock. Setting a new snapshot's statistics no longer does.
+- An expiry searches all statistics entries: the catalog's before it takes the table's lock, and a client's under it. Setting a new snapshot's statistics no longer does.
 - Removing a recent snapshot, or replacing its statistics, reads all that stays before it.
 - A look at the sinks, once in N commits, lists every stream that the table has ever had.
 - A restored table's search reads every snapshot's list, and loads wait for it. `waybill table accept` ends that.
@@ -61,9 +61,48 @@ the earlier one fetched its pages only then. It is now fetched when the action a
 
 ## Measured
 
-docs/window.md has the longer of two runs at 5 million snapshots, both on a machine full of other work. The first had no expiry and 300 samples.
+The first two runs at 5 million snapshots were both on a machine full of other work. The first had no expiry and 300 samples.
 Its ratios of long to new, for p99 and CPU, were 1.02 and 1.01 for a stock append, 1.12 and 0.96 for ours, and 1.24 and 0.94 for our row delta.
 
-The aim of 1.2 is met for medians and CPU on a warm owner, and is not shown otherwise. With an expiry running, our append's p99 was 4.8 times the new table's.
-The suspect is the expiry, which removes 1,800 snapshots and searches 10,000 versions of the log under the table's lock. That was not separated from the machine's load, which rose
-fivefold during the run. The first commit after a death took 1.25 times as long and 1.7 times the CPU, in four samples. Both need a quiet machine.
+In the second, with an expiry running, our append's p99 was 164 ms against 34, or 4.8 times, while the machine's load rose fivefold.
+The first commit after a death took 1.25 times as long and 1.7 times the CPU, in four samples. That still needs a quiet machine.
+
+## The expiry under the lock
+
+The expiry was the suspect for the 4.8, and that guess was wrong. The one client met about one expiry in its 750 samples, so the lock could
+delay one of them, and the p99 is the eighth slowest. The same code on a machine of its own gave 0.56 to 1.43. The load is the likely cause.
+
+Counts showed a real stall all the same. These are for one expiry of 1,800 snapshots, on RocksDB without a cluster. Times are the thread's CPU on a
+loaded machine, the median of five. Each cell has the longest hold of the lock, before and after the change.
+
+| Snapshots | Statistics | Rows scanned | Rows looked up | ms |
+| --- | --- | --- | --- | --- |
+| 20,000 | 0 | 27,653 → 752 | 10,806 → 1,757 | 49 → 8 |
+| 95,000 | 0 | 102,653 → 752 | 10,806 → 1,757 | 101 → 10 |
+| 300,000 | 0 | 20,743 → 752 | 10,806 → 2,007 | 50 → 7 |
+| 300,000 | 30,000 | 51,909 → 778 | 10,986 → 2,057 | 64 → 10 |
+| 1,000,000 | 0 | 20,743 → 752 | 10,806 → 2,007 | 67 → 12 |
+| 1,000,000 | 100,000 | 121,909 → 778 | 10,986 → 2,057 | 189 → 14 |
+
+- **The searches moved in front of the lock** (`Mentions`), which leaves three scanned rows for each snapshot removed. They are made on a committed version,
+  since a queued one may be replaced by another with other entries. They still read all statistics and up to 100,000 log entries. An index would end that, but
+  needs new rows, and would not cover what earlier releases wrote.
+- **A version removes 250 snapshots at most,** which accounts for the fewer lookups. Its command has 1,254 edits where it had 9,003, and applies in 1 to 2 ms and not 7 to 10.
+  Smaller batches were not tried: each waits for a trip through the log behind the table's commits, so they would limit how fast a busy table can expire.
+- **The price** is eight versions and events where there was one. The whole expiry's CPU went from 67-270 ms to 82-232, and rose in most cases.
+
+Ratios of long to new at 5 million snapshots, in three alternating runs of each build on 32 cores with no other work. The host was shared, and it shows.
+
+| | p99 before | p99 after | CPU before | CPU after |
+| --- | --- | --- | --- | --- |
+| Stock append | 0.93, 1.48, 1.21 | 1.04, 0.79, 1.09 | 1.12, 1.06, 0.91 | 0.99, 1.18, 1.01 |
+| Our append | 1.08, 0.56, 1.43 | 1.33, 0.96, 1.10 | 1.09, 0.72, 1.02 | 1.10, 1.14, 1.03 |
+| Our row delta | 1.47, 0.87, 1.09 | 0.96, 1.41, 1.08 | 0.95, 0.96, 0.90 | 0.99, 1.73, 0.95 |
+
+The medians meet the aim of 1.2, single runs do not, and the change moved no p99 by more than the noise. Our slowest append to the long table took
+88, 44 and 86 ms before, and 49, 32 and 29 after. On the new table it took 29, 82 and 66, then 36, 36 and 21, so that proves little either.
+
+## The collector's look
+
+A look reads rows for every retained snapshot, but never takes the table's lock, and writes its own rows 1,000 at a time at most. `LongHistoryUpkeepTest` stops one
+after each of its scans, and an append lands each time. It was left as it is.
