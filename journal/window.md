@@ -106,3 +106,6 @@ The medians meet the aim of 1.2, single runs do not, and the change moved no p99
 
 A look reads rows for every retained snapshot, but never takes the table's lock, and writes its own rows 1,000 at a time at most. `LongHistoryUpkeepTest` stops one
 after each of its scans, and an append lands each time. It was left as it is.
+
+What a look at 5 million snapshots does to commits' times is not measured. `WindowBenchmark` was run with a grace of 0, and the collector sent no request to storage,
+so no look took place. The backup from which the history is made may hold the files. That was not confirmed.

@@ -1,12 +1,10 @@
 package io.waybill.harness.operations;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Streams;
-import com.google.common.io.Resources;
 import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.LocalService;
@@ -14,8 +12,6 @@ import io.waybill.cli.NodeClient;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.client.WaybillTable;
 import io.waybill.protocol.Ownership;
-import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -52,9 +48,6 @@ class WindowBenchmark {
     private static final int WINDOW = 200;
     /** For each client. The catalog expires snapshots about every 30 s, so a shorter time may miss that. */
     private static final Duration MEASURED = Duration.ofSeconds(Integer.getInteger("seconds", 30));
-
-    /** With a grace of 0, the collector looks at the long table during the run. */
-    private static final long GRACE_MILLIS = Long.getLong("grace", 3_600_000);
 
     private static final int COMMITS_PER_TURN = 50;
     private static final int DEATHS = Integer.getInteger("deaths", 6);
@@ -101,7 +94,6 @@ class WindowBenchmark {
                 commits.put("our load and row delta", name -> rowDelta(ours.loadTable(name)));
                 startExpiring(ours.table(pair.getFirst()));
                 commits.forEach(this::inTurns);
-                printCollectorsWork();
                 readByRange(ours);
                 for (int death = 0; death < DEATHS; death++) {
                     afterTheOwnersDeath(stock, death);
@@ -132,15 +124,7 @@ class WindowBenchmark {
         long age = System.currentTimeMillis() - oldest.at("/1/timestamp-ms").asLong();
         table.updateProperties()
                 .set(TableProperties.MAX_SNAPSHOT_AGE_MS, "" + age)
-                .set("waybill.managed.grace-ms", "" + GRACE_MILLIS)
                 .commit();
-    }
-
-    private void printCollectorsWork() throws IOException {
-        URI owner = cluster.node(owners(scout).getFirst()).uri();
-        Resources.readLines(owner.resolve("/metrics").toURL(), UTF_8).stream()
-                .filter(line -> line.startsWith("waybill_collector_"))
-                .forEach(System.out::println);
     }
 
     private void readByRange(WaybillCatalog ours) {
