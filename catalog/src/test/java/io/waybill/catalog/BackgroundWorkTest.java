@@ -12,7 +12,6 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.cleanup.Retention;
-import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Overlay;
@@ -66,7 +65,7 @@ class BackgroundWorkTest extends OnOneTable {
         expireAfterAMinute();
         List<Long> ids = Lists.transform(catalog.load(NAME.name()).snapshots(), Snapshot::snapshotId);
         long tableId = requireNonNull(Names.tableId(catalog.ledger.rows().get(Names.key(NAME))));
-        Function<Definition, Retention> retention = _ -> new Retention(1, 2);
+        Function<Draft, Retention> retention = _ -> new Retention(1, 2);
         Expiry expiry = new Expiry(
                 draft(tableId),
                 TableState.read(catalog.ledger, tableId, null),

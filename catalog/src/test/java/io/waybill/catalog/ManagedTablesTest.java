@@ -20,6 +20,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.CollectorRows;
+import io.waybill.tables.cleanup.ExpiredSnapshots;
 import io.waybill.tables.cleanup.Look;
 import io.waybill.tables.cleanup.PacedStorage;
 import io.waybill.tables.cleanup.Retention;
@@ -200,6 +201,39 @@ class ManagedTablesTest {
         assertThat(catalog.load("t").snapshots())
                 .as("once it is asked for by name")
                 .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRetentionWaitsForUpsertsThatBeginDuringItsSearch(boolean isByProperty) {
+        Table table = catalog.create(
+                "t",
+                properties(Managed.PROPERTY, "true", "format-version", "3", TableProperties.MAX_SNAPSHOT_AGE_MS, "1"));
+        IntStream.range(0, 3)
+                .forEach(_ -> table.newAppend().appendFile(catalog.newFile(0)).commit());
+        DataFile rows = catalog.newFile(0);
+        Runnable begin = isByProperty
+                ? table.updateProperties().set(TableProperties.UPSERT_ENABLED, "true")::commit
+                : table.newRowDelta()
+                        .addRows(rows)
+                        .addDeletes(catalog.newDeletes(rows, true, 3))
+                        .set("flink.job-id", "job")
+                        .set("flink.max-committed-checkpoint-id", "1")::commit;
+        catalog.advance(Duration.ofSeconds(10));
+        WatchedNode watched = new WatchedNode(catalog);
+        AtomicBoolean raced = new AtomicBoolean();
+        watched.afterRow = _ -> {
+            boolean isSearching = StackWalker.getInstance()
+                    .walk(frames -> frames.anyMatch(it -> it.getClassName().equals(ExpiredSnapshots.class.getName())));
+            if (isSearching && !raced.getAndSet(true)) {
+                begin.run();
+            }
+        };
+
+        watched.node.sweep(Chore.UPKEEP, _ -> true);
+
+        assertThat(raced).isTrue();
+        assertThat(catalog.load("t").snapshots()).hasSize(isByProperty ? 3 : 4);
     }
 
     @ParameterizedTest

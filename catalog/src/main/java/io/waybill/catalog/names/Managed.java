@@ -57,7 +57,7 @@ public record Managed(Rows rows, Inherited inherited) {
         return table.definition().formatVersion() >= 3
                 && retention(table.definition()) != null
                 && inherited.get(table.definition(), Retention.ENABLED) == null
-                && UpsertingSinks.mayWrite(table, rows)
+                && UpsertingSinks.mayWrite(table)
                 && table.fitsInFile();
     }
 

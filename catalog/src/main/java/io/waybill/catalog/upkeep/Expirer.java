@@ -11,12 +11,16 @@ import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Expiry;
+import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,12 +90,14 @@ public final class Expirer {
             return true;
         }
         waiting.invalidate(tableId);
+        // A sink may begin to upsert during a search, so each batch asks again.
+        Function<Draft, @Nullable Retention> retention =
+                draft -> managed.retentionWaits(draft) ? null : managed.retention(draft.definition());
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Expiry expiry;
         do {
             TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
-            expiry =
-                    new Expiry(pipeline.preview(tableId), committed, ledger.rows(), managed::retention, managed::grace);
+            expiry = new Expiry(pipeline.preview(tableId), committed, ledger.rows(), retention, managed::grace);
         } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
         return true;
     }

@@ -54,7 +54,7 @@ public final class Expiry implements Change {
     private static final int SNAPSHOTS_PER_BATCH = 250;
 
     private final List<SinkCheckpoint> checkpoints;
-    private final Function<Definition, @Nullable Retention> retention;
+    private final Function<Draft, @Nullable Retention> retention;
     private final Function<Definition, @Nullable Grace> grace;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
@@ -72,12 +72,12 @@ public final class Expiry implements Change {
             Draft preview,
             TableState committed,
             Rows rows,
-            Function<Definition, @Nullable Retention> retention,
+            Function<Draft, @Nullable Retention> retention,
             Function<Definition, @Nullable Grace> grace) {
         this.grace = grace;
         this.retention = retention;
         this.checkpoints = SinkCheckpoint.all(rows, preview.tableId());
-        Retention wanted = retention.apply(preview.definition());
+        Retention wanted = retention.apply(preview);
         this.due = wanted == null
                 ? null
                 : new ExpiredSnapshots(preview, wanted, heldBySinks(preview), MAX_SNAPSHOTS_PER_SEARCH);
@@ -127,7 +127,7 @@ public final class Expiry implements Change {
     public void applyTo(Draft draft, Uploads uploads) {
         draft.collectAfter(grace);
         List<Found> batch = batches.hasNext() ? batches.next() : List.of();
-        List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft.definition()), batch);
+        List<Found> expired = requireNonNull(due).in(draft, retention.apply(draft), batch);
         overtaken = expired == null;
         if (!overtaken && hasLapsedTags) {
             DroppedBranches.lapsedTags(draft).forEach(draft::removeRef);

@@ -1,6 +1,5 @@
 package io.waybill.tables.cleanup;
 
-import io.waybill.ledger.Rows;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
@@ -15,11 +14,11 @@ import org.apache.iceberg.TableProperties;
 public final class UpsertingSinks {
     private UpsertingSinks() {}
 
-    public static boolean mayWrite(Draft table, Rows rows) {
+    public static boolean mayWrite(Draft table) {
         TableMetadata metadata = table.definition().metadata();
         boolean hasKey = !metadata.schema().identifierFieldIds().isEmpty();
         return metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
-                || SinkCheckpoint.all(rows, table.tableId()).stream()
+                || SinkCheckpoint.all(table.lineage()).stream()
                         .filter(SinkCheckpoint::isFlinks)
                         .anyMatch(sink -> hasKey || sink.hasUpserted() || lastUpserted(table, sink));
     }

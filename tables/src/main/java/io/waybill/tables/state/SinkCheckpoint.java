@@ -38,7 +38,7 @@ public record SinkCheckpoint(
     }
 
     /** The same, with the commits that are not yet decided. */
-    static List<SinkCheckpoint> all(Lineage table) {
+    public static List<SinkCheckpoint> all(Lineage table) {
         Packer streams = RowKind.STREAM.of(table.tableId());
         int start = streams.pack().length;
         Set<SinkCheckpoint> checkpoints = new LinkedHashSet<>();
