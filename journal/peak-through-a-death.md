@@ -61,3 +61,47 @@ Young collections took 32 to 43 ms on average, about every 1.5 s. A commit passe
 Do the windows after a kill, a cut, a freeze and a slow spell stay within their limits when the survivors are nearly full, and when they also ship an archive?
 At a tenth of the peak on one machine they do, once [a silent node loses its requests](silent-nodes.md). But there the survivors have cores to spare and no
 backlog forms. The same rig answers it, with several faults in a run.
+
+**No.** Two nodes are at their limit, so the answer depends on the machines. Those of a rig differ in generation, and in what their hosts' other tenants take.
+Each number below is a new set of machines. All runs had an archive, and none that was checked broke a promise.
+
+| Rig | Build | Leader is | Commit p99 before, first 3 s, worst later, ms | Gave up | Remarks |
+| --- | --- | --- | --- | --- | --- |
+| 1, the oldest processors | Near `fb9c654` | Cut off, frozen, killed | 997; 19,169; never | 92,496 | Two nodes landed 2,600 to 3,300 a second, and had not caught up by the next fault |
+| 2, the newest | Near `33b3bfb` | Killed | 864; 2,619; 1,987 | 1 | |
+| 2 | The same, with a fifth of the heap young | Killed | 811; 2,263; 1,560 | 0 | Within 1.5 times from 8 s on, through the return |
+| 2 | That, with 4 carriers and 4 HTTP loops | Killed, another node | 962; 3,113; 5,644 | 1 | |
+| 3, **void** | `7124a56` | Cut off three times | 1,114; never; never | 17,686 | A host took 14% of a node. We applied the third cut late |
+| 4, **stopped** | `dcc64a9` | Killed | | | A host took nearly half of a node's busy time |
+| 4, two machines replaced, **void** | The same, with no line at the receiving node | Killed | Never, throughout | 10,816 | One machine of load lost 64%. The nodes landed 3,800 a second |
+| 4, **void** | `dcc64a9` | Killed, another node | 1,735; never; never | 21,459 | 1,500 to 2,700 a second, and two elections |
+| 5, **void** | `e27fe17`, with no such line | Killed | 1,346; 3,498; 2,847 | 4 | The weakest node was the victim |
+| 5, **stopped** | `e27fe17`; `f1f6056` | Killed | | | Both were behind before the fault |
+| 5, **void** | Near `2f2969f` | Killed | Never, throughout | 18,483 | The weakest node was out of CPU in 95% of the seconds |
+| 5, that machine replaced | The same | Killed | 1,166; 4,493; 5,485 | 15,506 in the run | None in this fault. The new machine was again the weakest, and the victim |
+| | | Cut off | 1,087; 22,757; never | | The weakest survived |
+| | | Frozen | 18,432; 17,449; 16,957 | | The weakest was the victim. The others held the earlier backlog about level |
+| | | Stuttering | 1,484; 22,168; never | | The weakest survived |
+| 5, **stopped** during its check | The same | Killed three times | No report | 203,683, with loads | 1,100 to 2,400 a second after the first kill, and never caught up. We do not know what the hosts took |
+
+### The roofline
+
+A node gets about 5.5 of its 8 cores, since the network's tunnels take the rest. A commit and its load cost 2.7 to 3.0 ms, so two nodes can do 3,700 to 4,100 a second,
+against 4,000. Once they fall behind, a commit costs 3.6 to 4.6 ms, and they land 2,000 to 3,000. In a profile of that state the JVM's own threads, mostly the collector's, had 18% where they
+usually have 5, and reads of RocksDB 9% for 4. The nodes also reach their limit of connections, and their links drop packets. Three nodes then need about 50 s to catch up.
+
+So the target needs a commit that is about a quarter cheaper, or four nodes. We found no single gain over 3%. The largest left are a heap filter for snapshot ids (1.5%), fewer of the 4.8
+requests to storage, and a share of tables that follows a survivor's speed. We did not run four nodes.
+
+### What each change gained
+
+| Change | By itself |
+| --- | --- |
+| A floor for the young generation | Under a backlog G1 had shrunk it until it paused 80 ms in every 550. At a fifth of the heap, the first 3 s went from 2,619 to 2,263 ms, in one pair. We ship 12%, so that a large heap's pauses stay under the election timeout, and did not time that alone |
+| Fewer carriers and more loops | Worse, though with another victim. Not adopted |
+| [A line at the receiving node](admission-at-entry.md) that held any request | Worse in both pairs, which are void. It now holds only floods |
+| Resending after 0.8 s of [silence](silent-nodes.md) | Busy nodes passed for silent. It is now 4 s |
+| A replay skips what it does not need of a metadata file | That search was 2.9% of overloaded nodes' CPU, 2.3 of it building trees. Not timed afterwards |
+
+**Not shown.** No cut-off leader has been carried at the peak, in five tries. Kills collapsed on the same machines, so we put it down to them, but have not ruled out a cause of its own.
+A power loss was not run.
