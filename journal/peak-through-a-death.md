@@ -105,3 +105,7 @@ requests to storage, and a share of tables that follows a survivor's speed. We d
 
 **Not shown.** No cut-off leader has been carried at the peak, in five tries. Kills collapsed on the same machines, so we put it down to them, but have not ruled out a cause of its own.
 A power loss was not run.
+
+## A third question
+
+Which work is wasted once two nodes have fallen behind, and does a cheaper commit, or a fourth node, end the collapse? Only separate machines keep a dead node's cores from the survivors at this rate.

@@ -106,3 +106,8 @@ With slow blobs 50 ms would be within it, but we did not run that. The slowest c
 
 We were wrong about the queue. Samples of it 200 ms apart reached 18 ms with nine pieces and 12 ms with one, and never 150. So the gain is more likely from the lower rate. The link's limit was shared by all traffic, so a commit crossed it several times.
 The leader also reads its whole checkpoint once to check it, at full speed, which we left. It could hurt on a disk with a low limit on throughput.
+
+## On separate machines
+
+**The question.** Do twelve 8-core nodes carry three times the peak through the loss of a zone, and if not, what stops them? Twelve nodes on one machine were overloaded at a fortieth of that rate.
+The smallest rig that answers it is three times the peak's: nine machines for blobs and fifteen for the load. Six nodes at the peak itself check the rule for sizing.
