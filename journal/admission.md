@@ -5,7 +5,7 @@ receiving node from hang-ups. Neither knew a commit from a load, so a flood of l
 [The rule that was set aside](set-aside/one-admission-rule.md) had priorities, in fifteen classes. It learnt a pace, and so turned pauses of 100 ms into seconds of 429s.
 
 **Now.** `Admission` learns no pace. It starts a request while fewer than eight threads a core are runnable, and while fewer requests than cores
-are started and have not run yet. Both are read at that moment, so a pause leaves nothing behind. [limits.md](../docs/limits.md#overload) has the order and the times.
+are started and have not run yet. Both are read at that moment, so a pause leaves nothing behind. [limits.md](../docs/reference/limits.md#overload) has the order and the times.
 
 ## The model
 

@@ -3,8 +3,8 @@
 ## The question
 
 6335daf missed the latency targets with slow blobs, and one 32-core machine no longer carried the peak. What do the changes since then gain together?
-These runs do not say what each gains alone. [docs/benchmarks.md](../docs/benchmarks.md#on-one-machine) has the method. Each series had a fresh machine,
-and a run is void by [the generator's own rule](../docs/workloads.md#what-voids-a-run).
+These runs do not say what each gains alone. [docs/reference/benchmarks.md](../docs/reference/benchmarks.md#on-one-machine) has the method. Each series had a fresh machine,
+and a run is void by [the generator's own rule](../docs/reference/workloads.md#what-voids-a-run).
 
 Rows are in the order in which they ran. "Waited" is the seconds for which the machine's vCPUs together waited for the host, as the host measured it
 over the whole command. "Stolen" is the generator's figure. Costs are the nodes', for a commit and its load. No report had a broken promise.
@@ -90,7 +90,7 @@ retrying client giving up.
 
 Marks add about 770 PUTs and 720 DELETEs a second to the nodes' 3,760 PUTs (measured at 782a308).
 
-The blob service had no added delay. In those commits every change waits for [marks in storage](../docs/replication.md#what-counts-as-committed), as with `raft.mark-every-commit`, so slower storage adds
+The blob service had no added delay. In those commits every change waits for [marks in storage](../docs/internals/replication.md#what-counts-as-committed), as with `raft.mark-every-commit`, so slower storage adds
 its delay to each commit once more. With a delay of 25 ms at the median and 150 ms at the 99th percentile, and otherwise the same method, no promise broke,
 and one commit gave up in the three runs of 27a0e44 and two in those of a9b2637:
 
@@ -107,11 +107,11 @@ Committing without marks, under the same delay, takes the p50 from 287 ms (285 t
 ### On separate machines
 
 Release 0.1.0 (`f05b5af`), against which later ones are compared. Three nodes, three blob services and eight processes of load each have
-a virtual machine with 8 AMD EPYC vCPUs and 32 GB. The generator is `889c9ae`, run [by this procedure](../docs/workloads.md#on-several-machines) on
+a virtual machine with 8 AMD EPYC vCPUs and 32 GB. The generator is `889c9ae`, run [by this procedure](../docs/reference/workloads.md#on-several-machines) on
 `peak-steady.json` and `peak-steady-slow-blobs.json`, with `--scale 0.1` or without. That is 120 timed seconds, with no existing keys and no
 fault. Slow blobs take 25 ms at the median and 150 ms at p99.
 
-Each column is **one run** that was not [void](../docs/workloads.md#what-voids-a-run). None broke a promise or had an election.
+Each column is **one run** that was not [void](../docs/reference/workloads.md#what-voids-a-run). None broke a promise or had an election.
 
 | | A tenth | A tenth, slow blobs | The peak | The peak, slow blobs |
 | --- | --- | --- | --- | --- |

@@ -1,7 +1,7 @@
 # The archive
 
 Backups were manual, so an hourly one risked 14 million commits at the peak. The aim is to lose at most a second with every
-disk, and to serve again in five minutes. [The manual](../docs/archive.md) says what was built, and has the figures.
+disk, and to serve again in five minutes. [The manual](../docs/operating/archive.md) says what was built, and has the figures.
 
 ## Choices
 

@@ -16,7 +16,7 @@ second, against the first (native) and second (stock) of the later commit. So th
 small tables. The clear gain was on one hot table, in [hot-table-measurements.md](hot-table-measurements.md).
 
 We later gave both a rehearsal and alternated them three times on an idle machine. By then the work in [peak.md](peak.md)
-had been done, and the gain was 1.7 times with stock clients and 2.0 with ours. [docs/benchmarks.md](../docs/benchmarks.md)
+had been done, and the gain was 1.7 times with stock clients and 2.0 with ours. [docs/reference/benchmarks.md](../docs/reference/benchmarks.md)
 has the runs.
 
 A later comparison with the reference server came out lower, at 1.9 and 4.2 times, so we suspected a regression. Alternating with stock

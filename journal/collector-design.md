@@ -233,7 +233,7 @@ What it and the tests found:
    common. Only live entries count now.
 4. A dry run listed files that were not yet due, because the table's rows were abandoned while it read them. Deletion already checked for that.
 5. After an engine deleted a random twentieth of the unused files and the cluster was restored, a load named a missing manifest.
-   The collector could not yet delete. It looks like the search's limit in docs/limits.md, a manifest lost between two whole snapshots, which the
+   The collector could not yet delete. It looks like the search's limit in docs/reference/limits.md, a manifest lost between two whole snapshots, which the
    simulation's engine can cause. A direct test has since shown that limit, and [the search follows merges](tables-that-come-back.md#a-manifest-between-two-whole-snapshots).
 
 ## Keeping engines from deleting

@@ -2,7 +2,7 @@
 
 The checker was written from the promises, before the catalog existed, and shares with it only header names and
 the format of keys.
-[docs/promises.md](../docs/promises.md) has the current figures.
+[docs/concepts/promises.md](../docs/concepts/promises.md) has the current figures.
 
 ## Decisions
 

@@ -1,7 +1,7 @@
 # Groups, creators and appends only
 
 A platform team had to grant to each person, give `admin` to every job that drops its own temporary tables, and give `write` to ingest jobs that should never delete.
-docs/security.md says what was built. The other options below were weighed by reading, and not built.
+docs/operating/security.md says what was built. The other options below were weighed by reading, and not built.
 
 ## Groups
 

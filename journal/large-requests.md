@@ -2,7 +2,7 @@
 
 Only appends and loads had been timed. `EndpointBenchmark` now times the rest at two or three sizes, and we wrote
 workloads meant to hurt. The machine was shared and oversubscribed throughout, so only large differences count.
-[docs/endpoints.md](../docs/endpoints.md) has the current figures.
+[docs/reference/endpoints.md](../docs/reference/endpoints.md) has the current figures.
 
 Files in a commit, tables in a transaction and snapshots in a registration all cost in proportion, and we left them alone.
 

@@ -57,7 +57,7 @@ in the seeded model of `RerunsTest`. In 120 seeds of 250 steps no run landed twi
 
 [reruns.md](reruns.md) records that refusing forgotten runs once blocked "every night since" after a rollback to last month's tag. That is so again, now with an
 honest answer and a remedy: another number, or another writer's name. A request that rolls back and redoes a run needs two commits. The rerun of a run that was published by several cherry-picks is no longer called done. A Flink job that counts from 1 again under the same id, after a register, needs a new id.
-What no record can show is in [the limits](../docs/limits.md#what-the-guards-cannot-know).
+What no record can show is in [the limits](../docs/reference/limits.md#what-the-guards-cannot-know).
 
 ## Picks that an earlier release recorded
 

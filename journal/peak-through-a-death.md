@@ -8,7 +8,7 @@ One 32-core machine cannot say. Three such nodes are 24 cores, and at 0.15 of th
 nodes' 5.5. There the survivors also inherit the dead node's cores, and no message crosses a network.
 
 The rig is the smallest that answers it: three 8-core machines for the nodes, three for the blob service and five for the load. A run is
-[void by the generator's own rule](../docs/workloads.md#what-voids-a-run), and void runs are reported too.
+[void by the generator's own rule](../docs/reference/workloads.md#what-voids-a-run), and void runs are reported too.
 
 ## Every run
 

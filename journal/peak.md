@@ -4,7 +4,7 @@
 with an append p99 of 50 ms. The first version held the rate on a fast host, and not on an ordinary one.
 
 All runs below are single runs of `peak.json` with no keys, 40 or 45 s long unless they have a fault, on a machine that ran
-nothing else. Its host had other tenants, and like runs differ by half. [docs/benchmarks.md](../docs/benchmarks.md) has the
+nothing else. Its host had other tenants, and like runs differ by half. [docs/reference/benchmarks.md](../docs/reference/benchmarks.md) has the
 final figures.
 
 ## Where the CPU goes

@@ -42,7 +42,7 @@ mix at `--scale 0.4 --rehearse 15`, for 40 s with 15 s of warm-up, no fault, no 
 | Commit p99, ms | 999, 963, 927 | 962, 953, 965 |
 | Load p50, ms | 4.2, 4.0, 4.1 | 3.8, 3.8, 3.4 |
 
-Those stores were a minute old. We did not run one with a day's notes, whose filters' size is arithmetic ([keys-at-scale.md](../docs/keys-at-scale.md#caches-and-filters)).
+Those stores were a minute old. We did not run one with a day's notes, whose filters' size is arithmetic ([keys-at-scale.md](../docs/internals/keys-at-scale.md#caches-and-filters)).
 
 ## The sparse index
 

@@ -3,7 +3,7 @@
 **Problem.** Spark, Flink and Trino cannot share a class path, a streaming job has to be killed for real, and a manual's
 snippets rot unless something runs them.
 
-Each engine is a process that takes statements on its standard input, set up from `docs/engines.md`. A Maven module for
+Each engine is a process that takes statements on its standard input, set up from `docs/operating/engines.md`. A Maven module for
 each does no more than resolve its class path. All run on JDK 25, with Hadoop's client at 3.4.3, so no second JDK is
 needed. Trino runs on its own Iceberg 1.11.
 

@@ -1,7 +1,7 @@
 # Remote signing
 
 Stores without STS left engines with keys to the bucket. With vended keys the store enforces a policy. A signature carries all of the node's rights, so whatever
-the signature does not bind is open. docs/credentials.md says what was built.
+the signature does not bind is open. docs/operating/credentials.md says what was built.
 
 ## What a signature binds on MinIO
 

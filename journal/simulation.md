@@ -1,7 +1,7 @@
 # Simulating blocking code
 
 The catalog is plain blocking code on virtual threads. We wanted to run that very code deterministically, for days of
-simulated time. [docs/simulation.md](../docs/simulation.md) says what it covers.
+simulated time. [docs/internals/simulation.md](../docs/internals/simulation.md) says what it covers.
 
 ## Choices
 

@@ -78,7 +78,7 @@ These are the races in which rivals landed while the request was held. The rival
 
 `BusyMergesTest` runs Spark's serializable MERGE beside 60 appends a second. One run with fast blobs, on 32 cores that other work kept at a
 load of about 100: two copy-on-write MERGEs took 23 s beside 1,267 appends, and two merge-on-read ones 5 s beside 301. Each landed at its first request. The appends'
-p99 was 994 and 191 ms, with nothing to compare it to. [hot-tables.md](../docs/hot-tables.md#a-slow-merge-amid-appends) has a run with slow blobs, in which
+p99 was 994 and 191 ms, with nothing to compare it to. [hot-tables.md](../docs/concepts/hot-tables.md#a-slow-merge-amid-appends) has a run with slow blobs, in which
 a MERGE of 170 s passed some 10,000 appends. No MERGE of ten minutes has been run.
 
 ## An attempt to break it

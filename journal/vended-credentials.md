@@ -1,6 +1,6 @@
 # Vended credentials
 
-Engines needed keys to the whole bucket, so a grant protected a table's metadata and none of its files. docs/credentials.md says what was built.
+Engines needed keys to the whole bucket, so a grant protected a table's metadata and none of its files. docs/operating/credentials.md says what was built.
 Only the chosen design was built and measured. The other options below were weighed by reading.
 
 ## Where keys join a reply

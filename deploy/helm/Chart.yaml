@@ -1,6 +1,6 @@
 apiVersion: v2
 name: waybill
-description: A replicated Apache Iceberg REST catalog. docs/kubernetes.md is the chart's manual.
+description: A replicated Apache Iceberg REST catalog. docs/operating/kubernetes.md is the chart's manual.
 version: 0.1.0
 appVersion: 0.1.0
 # Spreading the voters needs minDomains and the pod-index label.

@@ -27,7 +27,7 @@ tls:
   # A ConfigMap whose ca.crt is trusted in place of the Secret's. It can hold two authorities while you change them.
   authorityConfigMap: ""
 
-# More of docs/configuration.md, such as `storage.client.region: eu-west-1`. They go into a ConfigMap.
+# More of docs/reference/configuration.md, such as `storage.client.region: eu-west-1`. They go into a ConfigMap.
 settings: {}
 # Secrets whose keys become variables, such as WAYBILL_STORAGE_S3_SECRET__ACCESS__KEY.
 environmentSecrets: []

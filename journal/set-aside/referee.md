@@ -24,7 +24,7 @@ makes validations fail.
 
 ## Release 0.1.0 on fourteen machines
 
-[docs/workloads.md](../docs/workloads.md#on-several-machines) has the method. The rule that voids a run was committed before the first.
+[docs/reference/workloads.md](../docs/reference/workloads.md#on-several-machines) has the method. The rule that voids a run was committed before the first.
 These are all the runs, in order. After the first, we replaced the machine that voided it.
 
 | Run | Append p99, ms: ours; stock | CPU, ms | KB | Most taken from a node's machine | Other limits |

@@ -34,7 +34,7 @@ Only the last was built. The others' figures are estimates.
 
 ## Numbers
 
-docs/history.md has the runs. Sealing a backlog took about 190 volumes in each sweep on one table, or 100 times a hot table's rate.
+docs/concepts/history.md has the runs. Sealing a backlog took about 190 volumes in each sweep on one table, or 100 times a hot table's rate.
 Appends to that table were no slower than those to a new one beside it: the median ratio of their p99s was 1.07.
 
 I guessed 8 bytes for a stub. It was 11, because LZ4 does nothing for hashes and leaves RocksDB's per-row bytes. Four million

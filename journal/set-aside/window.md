@@ -56,7 +56,7 @@ time it wants; and a transaction takes its metadata before it is told its steps,
 
 ## Measured
 
-`WindowBenchmark`, on a shared machine at a load of 25 to 250. docs/history.md has the figures.
+`WindowBenchmark`, on a shared machine at a load of 25 to 250. docs/concepts/history.md has the figures.
 
 - A warm stock commit at 5 million snapshots took 0.98 to 1.09 times as long as on a table of 200, in four rounds.
 - The first commit after a restart took 1.3 to 2.0 times as long in the first run, of five pairs. That run was unfair in two

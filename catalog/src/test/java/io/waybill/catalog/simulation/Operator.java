@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.Snapshot;
 
-/** Saves backups, restores the newest, and has the restored cluster take over, by the runbook in docs/operations.md. */
+/** Saves backups, restores the newest, and has the restored cluster take over, by the runbook in docs/operating/operations.md. */
 final class Operator {
     /** The manual's times, less a minute by which a node's time may lag. */
     private static final Duration HOLD = Duration.ofHours(49).minusMinutes(1);
@@ -138,7 +138,8 @@ final class Operator {
                 .filter(seen::add)
                 .forEach(table -> unused.addAll(world.lake.reachedBy(table)));
         truth.now().tables().values().forEach(table -> unused.removeAll(world.lake.reachedBy(table)));
-        // A broken snapshot stays in a table that has a sink's commit, as docs/limits.md says, so loads would name its
+        // A broken snapshot stays in a table that has a sink's commit, as docs/reference/limits.md says, so loads would
+        // name its
         // files.
         seen.stream().filter(this::hasASinksCommit).forEach(table -> unused.removeAll(world.lake.reachedBy(table)));
         double share = scheduler.pick(List.of(0.05, 0.3, 1.0));

@@ -18,7 +18,7 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** See docs/simulation.md for running more seeds, and for replaying one. */
+/** See docs/internals/simulation.md for running more seeds, and for replaying one. */
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.from", 1);
     private static final int SEEDS = Integer.getInteger("simulation.seeds", 100);

@@ -71,9 +71,9 @@ record Site(LocalCluster cluster, Map<String, String> storage, URI stockUri) {
     String snippet(String engine, Client client) throws IOException {
         String label = engine + " " + client.name().toLowerCase(Locale.ROOT);
         Matcher block = Pattern.compile("<!-- " + label + " -->\\s*```\\w+\\s(.*?)```", Pattern.DOTALL)
-                .matcher(Files.readString(Checkout.file("docs/engines.md")));
+                .matcher(Files.readString(Checkout.file("docs/operating/engines.md")));
         if (!block.find()) {
-            throw new IllegalStateException("docs/engines.md has no snippet labelled " + label);
+            throw new IllegalStateException("docs/operating/engines.md has no snippet labelled " + label);
         }
         return block.group(1)
                 .replace(

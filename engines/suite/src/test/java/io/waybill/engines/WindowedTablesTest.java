@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What a window does to each engine, as the table in docs/window.md tells it. */
+/** What a window does to each engine, as the table in docs/concepts/window.md tells it. */
 @Execution(ExecutionMode.CONCURRENT)
 class WindowedTablesTest {
     private static final String ROWS = "SELECT id FROM waybill.window.t";

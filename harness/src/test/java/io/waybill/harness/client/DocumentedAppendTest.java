@@ -23,7 +23,7 @@ class DocumentedAppendTest extends OnACluster {
         DataFile file = Lake.file(observed);
 
         List<String> answers = run(
-                "clients.md",
+                "reference/clients.md",
                 "Append with curl",
                 Map.of("TABLE", name.name(), "FILE", file.location(), "BYTES", "1", "ROWS", "1"));
 
@@ -37,8 +37,8 @@ class DocumentedAppendTest extends OnACluster {
         DataFile scan = Lake.file(observed);
         DataFile total = Lake.file(totals);
 
-        List<String> answers =
-                run("commits.md", "Several tables", Map.of("SCANS", scan.location(), "TOTALS", total.location()));
+        List<String> answers = run(
+                "concepts/commits.md", "Several tables", Map.of("SCANS", scan.location(), "TOTALS", total.location()));
 
         Lake.assertHolds(observed, scan);
         Lake.assertHolds(totals, total);

@@ -13,8 +13,8 @@ import java.util.Map;
 record Chart(List<JsonNode> manifests) {
     /** Runs Helm with the manual's own example of values, and these on top. */
     static Operator.Result template(Path home, Path scratch, String values) throws IOException, InterruptedException {
-        String example =
-                Files.readString(home.resolve("docs/kubernetes.md")).replaceFirst("(?s).*?```yaml\n(.*?)```.*", "$1");
+        String example = Files.readString(home.resolve("docs/operating/kubernetes.md"))
+                .replaceFirst("(?s).*?```yaml\n(.*?)```.*", "$1");
         return new Shell(home, Map.of())
                 .run(
                         Operator.program("helm"),

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbooks of docs/kubernetes.md, on the package's chart and files, with a {@link Kubelet} for Kubernetes. */
+/** The runbooks of docs/operating/kubernetes.md, on the package's chart and files, with a {@link Kubelet} for Kubernetes. */
 @EnabledIfSystemProperty(named = "waybill.archive", matches = ".+", disabledReason = "Needs the profile 'archive'")
 class ChartAsProcessesTest {
     private static final String SERVICE = "waybill.data.svc";

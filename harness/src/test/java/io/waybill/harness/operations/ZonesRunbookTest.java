@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The steps of docs/zones.md, while stock clients write. Zone z1 has the voter n1 and the non-voter n4. */
+/** The steps of docs/operating/zones.md, while stock clients write. Zone z1 has the voter n1 and the non-voter n4. */
 class ZonesRunbookTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;

@@ -43,7 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Times each endpoint, small and large, on three nodes. Not part of the suite: see docs/endpoints.md. */
+/** Times each endpoint, small and large, on three nodes. Not part of the suite: see docs/reference/endpoints.md. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EndpointBenchmark {
     private static LocalCluster cluster;

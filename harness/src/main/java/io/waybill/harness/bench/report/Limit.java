@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Something besides the catalog that held a run back. docs/workloads.md has these rules as a table.
+ * Something besides the catalog that held a run back. docs/reference/workloads.md has these rules as a table.
  *
  * @param voids whether the run's figures are void for it. What a slow or wasteful catalog brings about voids nothing
  */

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A run's result. docs/workloads.md describes each field. */
+/** A run's result. docs/reference/workloads.md describes each field. */
 public record Report(
         String workload,
         long brokenPromises,

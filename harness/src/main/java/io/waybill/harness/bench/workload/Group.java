@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Workers that behave alike. docs/workloads.md describes each field. */
+/** Workers that behave alike. docs/reference/workloads.md describes each field. */
 public record Group(
         Engine engine,
         int count,

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
 
-/** A load on a catalog. docs/workloads.md describes each field. */
+/** A load on a catalog. docs/reference/workloads.md describes each field. */
 public record Workload(
         long seed,
         double durationSeconds,
