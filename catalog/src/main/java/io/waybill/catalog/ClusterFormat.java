@@ -37,6 +37,11 @@ public final class ClusterFormat {
         return read(rows.get(IN_FORCE));
     }
 
+    /** Whether format 2 or a later one is in force, so that no member runs a release up to 6335daf. */
+    public static boolean isPastFirst(Rows rows) {
+        return inForce(rows) > FIRST;
+    }
+
     /** Holds until the format first rises. */
     public static Condition isFirst() {
         return new Condition.Absent(IN_FORCE);

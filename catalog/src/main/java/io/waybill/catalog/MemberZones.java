@@ -31,7 +31,7 @@ public final class MemberZones {
      */
     public static void declare(Ledger ledger, String member, String zone) {
         Rows rows = ledger.rows();
-        if (zone.equals(zoneOf(rows, member)) || ClusterFormat.inForce(rows) < 2) {
+        if (zone.equals(zoneOf(rows, member)) || !ClusterFormat.isPastFirst(rows)) {
             return;
         }
         Transaction transaction = new Transaction(rows);

@@ -6,6 +6,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
+/** The real threads, clocks and chance of a node, for which the simulation has stand-ins. */
 final class SystemPlatform implements Platform {
     private static final Duration NOTABLE_DELAY = Duration.ofMillis(50);
     /** Upkeep that stopped for a whole overload would let histories grow, and make each commit dearer. */

@@ -156,7 +156,7 @@ public final class Node implements AutoCloseable {
                 admission,
                 raft.messenger(),
                 limits.buffers(),
-                new ReplyCache(() -> ClusterFormat.inForce(ledger.rows()) >= 2));
+                new ReplyCache(() -> ClusterFormat.isPastFirst(ledger.rows())));
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
         health = new HealthScan(ledger, halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
         healthGauges = new HealthGauges(health);

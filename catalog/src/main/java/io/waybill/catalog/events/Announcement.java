@@ -6,14 +6,12 @@ import io.waybill.ledger.Unpacker;
 import java.util.List;
 
 /**
- * The events of one command, which are one value in the ledger's feed and so stay together.
+ * The events of one command, which are one value in the ledger's feed and so stay together. Commands carry none before
+ * cluster format 2, since a node of an earlier release could not apply them.
  *
  * @param principal empty for the catalog's own changes, and on a cluster without authentication
  */
 public record Announcement(String principal, List<Event> events) {
-    /** The cluster's format from which commands carry events. A node of an earlier release could not apply them. */
-    public static final long FIRST_FORMAT = 2;
-
     /** @param events each from {@link Event#pack} */
     public static Edit of(String principal, List<byte[]> events) {
         Packer out = new Packer(128).text(principal);

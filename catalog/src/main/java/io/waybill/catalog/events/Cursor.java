@@ -21,7 +21,7 @@ public record Cursor(String cluster, long block, long timeMillis, int left) {
 
     /** The place after all that these rows include, or null if the cluster keeps no events yet. */
     public static @Nullable Cursor atEndOf(Rows rows, String cluster) {
-        if (ClusterFormat.inForce(rows) < Announcement.FIRST_FORMAT) {
+        if (!ClusterFormat.isPastFirst(rows)) {
             return null;
         }
         Feed.Head head = Feed.head(rows);

@@ -108,7 +108,7 @@ public final class HealthScan {
         Parallel.await(ledger.sync());
         List<Listed> tables = new ArrayList<>();
         return Parallel.await(read(rows -> {
-            boolean isUpgraded = ClusterFormat.inForce(rows) >= 2;
+            boolean isUpgraded = ClusterFormat.isPastFirst(rows);
             Consumer<Namespace> visitor = namespace -> {
                 Inherited above = Inherited.from(rows, namespace);
                 Map<String, String> inherited = new HashMap<>();

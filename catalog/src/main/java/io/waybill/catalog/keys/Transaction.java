@@ -110,7 +110,7 @@ public final class Transaction {
             return new Command(claim, conditions, edits);
         }
         // A command without its events must not land once followers can have a cursor.
-        return ClusterFormat.inForce(rows) >= Announcement.FIRST_FORMAT
+        return ClusterFormat.isPastFirst(rows)
                 ? new Command(claim, conditions, plus(edits, Announcement.of(principal, events)))
                 : new Command(claim, plus(conditions, ClusterFormat.isFirst()), edits);
     }

@@ -63,7 +63,7 @@ public final class Inherited {
                             table.metadata().properties().get(property))
                     .or(() -> read.computeIfAbsent(property, _ -> Optional.ofNullable(inherited.get(property))))
                     .orElse(null));
-            return rule != null && ClusterFormat.inForce(rows) >= 2 ? rule : null;
+            return rule != null && ClusterFormat.isPastFirst(rows) ? rule : null;
         };
     }
 

@@ -76,6 +76,6 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     private boolean isOn(@Nullable String value) {
-        return Boolean.parseBoolean(value) && ClusterFormat.inForce(rows) >= 2;
+        return Boolean.parseBoolean(value) && ClusterFormat.isPastFirst(rows);
     }
 }

@@ -257,7 +257,7 @@ final class Attempt {
             }
             transaction.requireFit();
             DeletionLocks locks = new DeletionLocks(ledger);
-            boolean besideOldNodes = ClusterFormat.inForce(ledger.rows()) < 2;
+            boolean besideOldNodes = !ClusterFormat.isPastFirst(ledger.rows());
             tips.keySet()
                     .forEach(lane -> locks.admit(
                             requireNonNull(drafts.get(lane)).restsOn(),

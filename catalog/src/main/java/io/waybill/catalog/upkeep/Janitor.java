@@ -126,7 +126,7 @@ public final class Janitor {
             return;
         }
         // A commit on a node of an earlier release would not heed this release's deletion locks.
-        if (chore != Chore.UPKEEP && chore != Chore.CHECKS && ClusterFormat.inForce(ledger.rows()) < 2) {
+        if (chore != Chore.UPKEEP && chore != Chore.CHECKS && !ClusterFormat.isPastFirst(ledger.rows())) {
             return;
         }
         switch (chore) {

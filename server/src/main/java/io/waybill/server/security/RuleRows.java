@@ -59,7 +59,7 @@ final class RuleRows {
 
     /** Whether every node knows groups, creators and the level {@code append}. */
     static boolean isUpgraded(Rows rows) {
-        return ClusterFormat.inForce(rows) >= 2;
+        return ClusterFormat.isPastFirst(rows);
     }
 
     /** A principal with a secret, of which this is the SHA-256. */
