@@ -68,10 +68,6 @@ public final class BackupHolds {
                 .reduce(now - ledger.restorableMillis() - Standstills.millisWithinAnyWait(ledger), Math::min);
     }
 
-    public static boolean any(Ledger ledger) {
-        return all(ledger.rows()).stream().anyMatch(hold -> hold.untilMillis >= ledger.now());
-    }
-
     /** When the newest hold began, or 0. */
     public static long newestMillis(Rows rows) {
         return all(rows).stream().mapToLong(Hold::fromMillis).max().orElse(0);

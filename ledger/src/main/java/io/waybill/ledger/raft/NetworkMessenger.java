@@ -9,6 +9,7 @@ import io.waybill.ledger.raft.net.Topic;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
+/** Carries the server's own messages between members, on the ledger's connections. */
 record NetworkMessenger(Engine engine, Network network, Dispatcher dispatcher) implements Messenger {
     private static final long PING_MILLIS = 1000;
     /** Only frees the memory of a call whose reply was lost. Callers give up sooner, when the pings stop. */

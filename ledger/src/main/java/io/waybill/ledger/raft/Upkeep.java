@@ -18,7 +18,7 @@ final class Upkeep {
     private final DiskGuard guard;
     private final Marks marks;
     private final Consumer<String> halt;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final AtomicLong flushes = new AtomicLong();
     private long markedBytes;
     private final Stall logStall = new Stall("The log has not reached the disk");
@@ -31,20 +31,20 @@ final class Upkeep {
             DiskGuard guard,
             Marks marks,
             Consumer<String> halt,
-            ApplyLag backlog) {
+            ApplyLag applyLag) {
         this.config = config;
         this.engine = engine;
         this.applier = applier;
         this.guard = guard;
         this.marks = marks;
         this.halt = halt;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
     }
 
     /** May block on the disk. */
     void tend() {
         long bytes = applier.commandBytes();
-        LogId applied = backlog.applied();
+        LogId applied = applyLag.applied();
         engine.flush();
         engine.refreshRoster();
         flushes.incrementAndGet();
@@ -58,7 +58,7 @@ final class Upkeep {
     /** Never blocks. Time is counted in calls, so that a pause of the whole process is not taken for a stall. */
     void watch(Duration period) {
         logStall.check(flushes.get(), true, period);
-        storeStall.check(backlog.applied().getIndex(), !backlog.isEmpty(), period);
+        storeStall.check(applyLag.applied().getIndex(), !applyLag.isEmpty(), period);
     }
 
     private final class Stall {

@@ -52,7 +52,12 @@ class BackupTest {
                     .isInstanceOf(UnavailableException.class);
 
             cluster.node("n2").backup(root.resolve("backup"));
-            assertThat(BackupHolds.any(cluster.node("n2"))).isTrue();
+            RaftLedger saver = cluster.node("n2");
+            long savedAt = saver.now();
+            await().until(() -> saver.now() > savedAt);
+            assertThat(BackupHolds.horizon(saver))
+                    .isEqualTo(BackupHolds.newestMillis(saver.rows()))
+                    .isLessThanOrEqualTo(savedAt);
         }
     }
 

@@ -17,7 +17,7 @@ class UpgradeHoldTest {
             cluster.stop("n1");
             RaftLedger restarted = cluster.startAll().node("n1");
             await().until(restarted::mayDeleteFiles);
-            assertThat(BackupHolds.any(restarted)).isFalse();
+            assertThat(BackupHolds.newestMillis(restarted.rows())).isZero();
             long savedAt = restarted.now();
             cluster.stop("n1");
             EarlierFormat.give(cluster.directory("n1").resolve("store"));

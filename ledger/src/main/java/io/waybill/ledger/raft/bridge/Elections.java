@@ -37,7 +37,7 @@ public final class Elections {
     private final Network network;
     private final DiskGuard guard;
     private final Leadership leadership;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final Multiset<String> awaited = ConcurrentHashMultiset.create();
 
     /** When each follower last answered a heartbeat. */
@@ -46,13 +46,13 @@ public final class Elections {
     private @Nullable Poll poll;
 
     public Elections(
-            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag backlog) {
+            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag applyLag) {
         this.self = self;
         this.engine = engine;
         this.network = network;
         this.guard = guard;
         this.leadership = leadership;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -100,7 +100,7 @@ public final class Elections {
     /** Asks a voter for its vote, or first whether it would give it. */
     CompletableFuture<RequestVoteResponse> canvass(Member voter, RequestVoteRequest ballot) {
         // A node with much to apply would be slow to serve, so it gives the others the first chance.
-        boolean yields = ballot.getPreVote() && backlog.isLong() && leadership.leaderInTouch() != null;
+        boolean yields = ballot.getPreVote() && applyLag.isLong() && leadership.leaderInTouch() != null;
         if (yields || !mayVote(ballot)) {
             return CompletableFuture.failedFuture(new UnavailableException("This node may not stand yet"));
         }

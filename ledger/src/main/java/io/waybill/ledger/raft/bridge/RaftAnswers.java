@@ -36,7 +36,7 @@ public final class RaftAnswers {
     private final Vouching vouching;
     private final Leadership leadership;
     private final Elections elections;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final ForkAlarm forkAlarm;
     private final Consumer<String> halt;
 
@@ -46,7 +46,7 @@ public final class RaftAnswers {
             Vouching vouching,
             Leadership leadership,
             Elections elections,
-            ApplyLag backlog,
+            ApplyLag applyLag,
             ForkAlarm forkAlarm,
             Consumer<String> halt) {
         this.engine = engine;
@@ -55,7 +55,7 @@ public final class RaftAnswers {
         this.vouching = vouching;
         this.leadership = leadership;
         this.elections = elections;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
         this.forkAlarm = forkAlarm;
         this.halt = halt;
     }
@@ -76,7 +76,7 @@ public final class RaftAnswers {
         if (RaftCalls.isHeartbeat(request) && request.getTerm() == leadership.term()) {
             vouching.leaderWants(ExtraField.NOTES_WANTED.in(request).isPresent());
         }
-        require(backlog.hasRoomFor(request.getData().size()));
+        require(applyLag.hasRoomFor(request.getData().size()));
         CompletableFuture<byte[]> reply =
                 run(done -> service.handleAppendEntriesRequest(pastCheckpoint(request), done));
         engine.applyKnownCommit();

@@ -23,18 +23,18 @@ public final class Applier {
     private final Proposer proposer;
     private final Reads reads;
     private final Digests digests;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
     private final long heldAtStart;
     private final AtomicLong commandBytes = new AtomicLong();
 
     public Applier(
-            Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, ApplyLag backlog) {
+            Store store, Sequencer sequencer, Proposer proposer, Reads reads, Digests digests, ApplyLag applyLag) {
         this.store = store;
         this.sequencer = sequencer;
         this.proposer = proposer;
         this.reads = reads;
         this.digests = digests;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
         this.heldAtStart = store.appliedIndex();
     }
 
@@ -60,7 +60,7 @@ public final class Applier {
     }
 
     private void advance(LogId id) {
-        backlog.advance(id);
+        applyLag.advance(id);
         proposer.reached(id.getTerm());
         reads.advanced();
     }
@@ -76,7 +76,7 @@ public final class Applier {
         private final List<Placed> parcels = new ArrayList<>();
         private final List<Entry> entries = new ArrayList<>();
         private final List<ByteBuffer> digestRequests = new ArrayList<>();
-        private LogId last = backlog.applied();
+        private LogId last = applyLag.applied();
         private boolean sequencedHere;
         private long bytes;
 

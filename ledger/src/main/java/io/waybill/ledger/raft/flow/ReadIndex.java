@@ -78,16 +78,16 @@ public final class ReadIndex {
     private final Network network;
     private final DiskGuard guard;
     private final Leadership leadership;
-    private final ApplyLag backlog;
+    private final ApplyLag applyLag;
 
     public ReadIndex(
-            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag backlog) {
+            Member self, Engine engine, Network network, DiskGuard guard, Leadership leadership, ApplyLag applyLag) {
         this.self = self;
         this.engine = engine;
         this.network = network;
         this.guard = guard;
         this.leadership = leadership;
-        this.backlog = backlog;
+        this.applyLag = applyLag;
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -137,7 +137,7 @@ public final class ReadIndex {
             throw new UnavailableException("This node may have forgotten its term");
         }
         long led = leadership.termLed();
-        if (led != 0 && led == backlog.applied().getTerm()) {
+        if (led != 0 && led == applyLag.applied().getTerm()) {
             List<String> voters =
                     engine.refreshRoster().voters().stream().map(Member::id).toList();
             Answer answer = new Answer(led, engine.commitIndex(), voters);
