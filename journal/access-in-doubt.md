@@ -32,3 +32,12 @@ off, and Prometheus would go blind just as `WaybillStorageUnreachable` is due. T
 leader, who sends it every revocation. So silence now shuts out all but `admin` only on a node that has no leader either.
 
 If storage and a majority are down together, other monitors see the nodes as down, and `WaybillNoLeader` fires on that.
+
+## Opening a cluster takes a setting
+
+A missing setting must not open a cluster, so each way to an open one needs the operator's word.
+
+| What is missing | What the node does | The word |
+| --- | --- | --- |
+| TLS or authentication, beyond loopback | It does not start | `insecure=true` |
+| The secret, in a cluster that has had authentication | It serves nobody, and halts once its log shows that (`MissingSecretTest`) | `auth.off=true` |

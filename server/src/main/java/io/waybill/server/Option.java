@@ -34,19 +34,40 @@ enum Option {
     COLLECTOR_REQUESTS("collector.requests-per-second", Integer.toString(Settings.DEFAULT_COLLECTOR_REQUESTS)),
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
-    /** For disks that may ignore a sync. {@code RaftConfig.marksEveryCommit} says what it gains and why it is off. */
+    /**
+     * Lets the cluster notice even if every disk goes back by a moment. It is off because it adds a write to storage to
+     * each commit. Turn it on if the disks may ignore a sync. See journal/commit-without-marks.md.
+     */
     MARK_EVERY_COMMIT("raft.mark-every-commit", "false"),
     STOP_DELAY("stop.delay", "500ms"),
     HASH_INTERVAL("hash.interval", "6h"),
     BACKUP_DIR("backup.dir", ""),
+    /**
+     * Lets a cluster that loses every disk be restored to about its last commit. Without it only an open cluster on one
+     * machine keeps an archive, because any other needs a place that engines cannot read. Set it in production. See
+     * journal/archive.md.
+     */
     ARCHIVE_LOCATION("archive.location", ""),
     ARCHIVE_RETENTION("archive.retention", ""),
+    /**
+     * Lets a node serve beyond loopback without TLS or authentication. It is off because whoever reaches the node could
+     * then drop any table. Turn it on only for trials on a closed network. See journal/access-in-doubt.md.
+     */
     INSECURE("insecure", "false"),
     TLS_CERTIFICATE("tls.certificate", ""),
     TLS_KEY("tls.key", ""),
     TLS_AUTHORITY("tls.authority", ""),
     ADMIN_SECRET("auth.admin-secret", ""),
+    /**
+     * Opens a cluster that has had authentication to everyone. It is off so that a node which has only lost its secret
+     * serves nobody. Turn it on to end authentication on purpose. See journal/access-in-doubt.md.
+     */
     AUTH_OFF("auth.off", "false"),
+    /**
+     * Lets {@code client.*} hand bucket keys to every caller, so that engines need none of their own. It is off because
+     * grants then protect no file. Turn it on only if every principal may have the whole warehouse. See
+     * journal/bugs/KS2-secrets-for-every-caller.md.
+     */
     SHARE_SECRETS("auth.share-client-secrets", "false"),
     TOKEN_LIFETIME("auth.token-lifetime", "1h"),
     OIDC_ISSUER("auth.oidc.issuer", ""),

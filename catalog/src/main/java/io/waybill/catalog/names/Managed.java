@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * is managed before cluster format 2, since an older node would expire snapshots without telling the collector.
  */
 public record Managed(Rows rows, Inherited inherited) {
+    /**
+     * Has the catalog expire snapshots and delete unreached files, so that no engine's clean-up can take a live one. It
+     * is off by default, since the catalog cannot see what other catalogs need of those files. Turn it on for tables
+     * that only this catalog serves. See journal/collector-design.md.
+     */
     public static final String PROPERTY = "waybill.managed";
     /** What clients are told of a table whose files only the catalog deletes. */
     public static final Map<String, String> CLIENT_CONFIG = Map.of("s3.delete-enabled", "false");

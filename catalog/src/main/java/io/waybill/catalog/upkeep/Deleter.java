@@ -48,8 +48,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes the files that the catalog has put off deleting, when the {@link Janitor} finds them due. Apart from a commit
- * that removes what it wrote for a failed attempt, nothing else in the catalog deletes a table's files. There are two kinds:
+ * Deletes two kinds of file when the {@link Janitor} finds them due, whether or not their table is managed. The files of a
+ * managed table's expired snapshots, and its orphans, are left to the {@link Collector}.
  *
  * <ul>
  *   <li>A purge takes the files that a dropped table names, in those of its own directories that no other table has

@@ -44,7 +44,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the work that no request waits for, which each node does for the tables that it owns, one {@link Chore} at a time.
- * It decides when a deletion is due, and the {@link Deleter} decides which files that may take.
+ * It decides when a purge or garbage is due, and the {@link Deleter} decides which files that may take. For managed tables
+ * it also runs the {@link Collector}.
  */
 public final class Janitor {
     /** Storage holds a plain Iceberg version of each table that is at most about this much behind. */

@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** How much history a table's owner wants. As in Iceberg, a branch may set its own age and count. */
 public record Retention(long maxAgeMillis, long minSnapshots) {
+    /**
+     * Has the catalog expire snapshots, which keeps stock loads and commits small. Unless the table is managed it is
+     * off by default, since this expiry leaves the removed data files in storage. Turn it on for a busy table that only
+     * gets appends. See journal/expiry.md.
+     */
     public static final String ENABLED = "waybill.expire.enabled";
 
     /** Null if nothing is to expire. */

@@ -28,6 +28,11 @@ public final class Encryption {
     /** How Iceberg's AES GCM streams begin. */
     private static final byte[] STREAM_MAGIC = "AGS1".getBytes(UTF_8);
 
+    /**
+     * Lets confined writers commit snapshots that the catalog cannot read. It is off by default, since those could name
+     * any table's files. Turn it on for an encrypted table whose writers are trusted. See
+     * journal/bugs/A1-overwritten-manifests.md.
+     */
     static final String TRUST_WRITERS = "waybill.unchecked-snapshots.enabled";
 
     private Encryption() {}

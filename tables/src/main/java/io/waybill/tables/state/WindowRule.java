@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param ageMillis for how long they also see every snapshot
  */
 public record WindowRule(int size, long ageMillis) {
+    /**
+     * Makes stock loads and commits cost the same at any length of history. No table has it by default, since stock
+     * clients lose sight of the earlier snapshots. Set it where a long history must be kept. See journal/window.md.
+     */
     public static final String SIZE = "waybill.history.window";
     public static final String AGE = SIZE + "-ms";
 

@@ -46,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each snapshot of the request is known by its id, or by the run that its summary names, which {@link RunRule} judges
  * on the branch that the snapshot would join. The request lands only if none of its snapshots has landed
  * before, and is replayed only if all have, where it wants them. If only some have, it gets "cannot tell". If all have,
- * but the earlier request lacked some of its other updates, it gets "already committed".
+ * but the earlier request lacked some of its other updates, it gets "already committed", which a job may take for done.
  */
 public final class Repeats {
     private static final int MAX_CHAINED_PICKS = 16;
