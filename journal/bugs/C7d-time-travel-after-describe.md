@@ -10,7 +10,7 @@
   first. `snapshots()` and an incremental scan that reaches an expired snapshot still fail, since they would leave out rows.
 - **First try:** throw for any snapshot that is not retained. Flink's walk always ends at one.
 - **Its own bug,** which the tester's script showed: the log was parsed with Iceberg's `JsonUtil`, whose Jackson is relocated in an engine's runtime jar. `ModuleBoundariesTest` now forbids that class.
-- **Test:** `LongHistoryTest.itStillFindsASnapshotThatIsRetained`.
+- **Test:** `LongHistoryTest.aVersionFromBeforeAnExpiryStillFindsARetainedSnapshot`.
 - **Cost:** an application's own walk through ancestors can end at a snapshot that expired after the load.
 - **Also:** `io()` looked at its caller on every call. It now does so only while the version has no metadata file and no load is due. Removing the look takes a wrapper around every `FileIO`,
   which engines cast to their own classes.

@@ -4,7 +4,7 @@ import sys
 from pathlib import Path
 
 
-def test_it_builds_a_wheel_and_installs_from_a_git_url(tmp_path: Path) -> None:
+def test_the_package_builds_a_wheel_and_installs_from_a_git_url(tmp_path: Path) -> None:
     checkout, site = tmp_path / "checkout", tmp_path / "site"
     shutil.copytree(Path(__file__).parents[1], checkout / "python", ignore=shutil.ignore_patterns(".*", "__pycache__"))
     git = ["git", "-C", str(checkout), "-c", "user.name=test", "-c", "user.email=test@example.invalid"]

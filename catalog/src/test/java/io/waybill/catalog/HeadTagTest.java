@@ -160,7 +160,7 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
-    void withoutMainItFollowsAnotherRefAndGoesWithTheLast() {
+    void withoutMainTheTagFollowsAnotherRefAndGoesWithTheLast() {
         table.manageSnapshots().createBranch("other", first).commit();
         expire(OLD);
 
@@ -174,7 +174,7 @@ class HeadTagTest extends OnOneTable {
 
     /** A REPLACE TABLE without rows removes main. */
     @Test
-    void itComesBackWithMain() {
+    void theTagComesBackWithMain() {
         expire(OLD);
         assertTagIsAtHead();
         removeRef(SnapshotRef.MAIN_BRANCH);
@@ -246,7 +246,7 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
-    void itStillMovesAfterARegister() {
+    void theTagStillMovesAfterARegister() {
         expire(OLD);
         registerAgain();
         table.refresh();

@@ -32,7 +32,7 @@ class OverwriteAcrossSpecsTest extends OnOneTable {
     }
 
     @Test
-    void itLandsIfTheTableForbidsMerges() {
+    void anOverwriteLandsAfterANewSpecIfTheTableForbidsMerges() {
         table.updateProperties()
                 .set(TableProperties.MANIFEST_MERGE_ENABLED, "false")
                 .commit();

@@ -31,7 +31,7 @@ class LargeReplyTest {
             .orElseThrow();
 
     @Test
-    void itComesWholeIfItFitsTheNodesBuffers() {
+    void aReplyWhoseOwnerDiesComesWholeIfItFitsTheNodesBuffers() {
         assertComesWhole(9 << 20);
     }
 

@@ -54,7 +54,7 @@ class ConfirmingFileIOTest {
 
     /** Marks are found by listing them where that is possible. */
     @Test
-    void itCanListOnlyIfTheChosenFileIOCan() {
+    void storageCanListOnlyIfTheChosenFileIOCan() {
         assertThat(open(InMemoryFileIO.class)).isNotInstanceOf(SupportsPrefixOperations.class);
         assertThat(ConfirmingFileIO.around(new LocalFileIO())).isInstanceOf(SupportsPrefixOperations.class);
     }

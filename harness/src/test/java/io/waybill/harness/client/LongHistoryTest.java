@@ -189,7 +189,7 @@ class LongHistoryTest extends OnACluster {
     }
 
     @Test
-    void aVersionWithoutOneFailsRatherThanShowLessButCanStillCommit() {
+    void aVersionWithoutAMetadataFileFailsRatherThanShowLessButCanStillCommit() {
         // A load makes the next three commits write their files.
         IntStream.range(0, 5).forEach(_ -> writer.newAppend().commit());
         Table table = catalog.loadTable(name);
@@ -204,7 +204,7 @@ class LongHistoryTest extends OnACluster {
 
     /** Spark keeps a table that it has only described, and later travels in it. */
     @Test
-    void itStillFindsASnapshotThatIsRetained() {
+    void aVersionFromBeforeAnExpiryStillFindsARetainedSnapshot() {
         IntStream.range(0, 5)
                 .forEach(_ -> writer.newAppend().appendFile(file(writer)).commit());
         Table table = catalog.loadTable(name);
@@ -229,7 +229,7 @@ class LongHistoryTest extends OnACluster {
 
     /** Spark asks for these as it plans. */
     @Test
-    void itStillShowsItsSortOrdersAndTheStatisticsThatAreRetained() {
+    void aVersionFromBeforeAnExpiryStillShowsItsSortOrdersAndRetainedStatistics() {
         long counted = writer.currentSnapshot().snapshotId();
         var statistics = new GenericStatisticsFile(counted, file(writer).location(), 1, 1, List.of());
         writer.updateStatistics().setStatistics(statistics).commit();

@@ -48,7 +48,7 @@ class ManifestRewriteTest extends OnACluster {
 
     @ParameterizedTest
     @ValueSource(strings = {"2", "3"})
-    void itLandsBesideAStreamOfAppendsAndChangesNoEntry(String format) throws IOException {
+    void aRewriteLandsBesideAStreamOfAppendsAndChangesNoEntry(String format) throws IOException {
         stream.updateProperties().set(TableProperties.FORMAT_VERSION, format).commit();
         RewriteManifests rewrite = plan(client());
         appendUntilMerged();
@@ -81,7 +81,7 @@ class ManifestRewriteTest extends OnACluster {
     }
 
     @Test
-    void itBringsBackNoFileThatWasDeletedMeanwhile() throws IOException {
+    void aRewriteBringsBackNoFileThatWasDeletedMeanwhile() throws IOException {
         RewriteManifests rewrite = plan(client());
         appendUntilMerged();
         stream.newDelete().deleteFile(live.removeFirst()).commit();

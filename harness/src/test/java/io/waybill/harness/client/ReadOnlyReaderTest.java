@@ -27,13 +27,13 @@ class ReadOnlyReaderTest extends OnACluster {
     }
 
     @Test
-    void itScansAMetadataTable() {
+    void aReaderThatMayNotWriteScansAMetadataTable() {
         assertShowsItsVersion(
                 reader.loadTable(TableIdentifier.of(name.namespace().level(0), name.name(), "snapshots")));
     }
 
     @Test
-    void itScansAMetadataTableThatItMadeFromTheTable() {
+    void aReaderThatMayNotWriteScansAMetadataTableThatItMadeFromTheTable() {
         assertShowsItsVersion(
                 MetadataTableUtils.createMetadataTableInstance(reader.loadTable(name), MetadataTableType.SNAPSHOTS));
     }

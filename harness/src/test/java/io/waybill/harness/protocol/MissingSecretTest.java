@@ -34,7 +34,7 @@ class MissingSecretTest {
     }
 
     @Test
-    void itServesNobodyAndHaltsOnceItHasCaughtUp() throws IOException {
+    void aNodeWithoutItsSecretServesNobodyAndHaltsOnceItHasCaughtUp() throws IOException {
         LocalService node = cluster.node("n3");
         List<LocalService> peers = cluster.nodes().subList(0, 2);
         peers.forEach(LocalService::pause);
