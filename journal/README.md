@@ -1,0 +1,176 @@
+# The journal, by subject
+
+Each page records one decision: the problem, the options with their numbers, and what failed. A page tells of its own time, so
+[the manual](../docs) is what holds today. [bugs/](bugs) has a page for each bug, and [set-aside/](set-aside) the journal of work that was not kept.
+
+## The log and the ledger
+
+- [One log, not shards](one-log.md)
+- [JRaft, on our own connections](raft-library.md)
+- [Keeping 350 million keys, and forgetting them by the file](key-records.md)
+- [How fast one replica applies commands](applying-commands.md)
+- [Fewer, fuller rounds](paced-rounds.md)
+- [Longer rounds, and elections in slow spells](rounds-and-slow-spells.md)
+- [Reads from memory, and writes in piles](reads-from-memory.md)
+- [Syncs that wait behind a flush](background-writes.md)
+- [A time that one wrong clock cannot move](ledger-time.md)
+
+## Disks that forget, and the commit rule
+
+- [Nodes that forget](disk-guard.md)
+- [Committing without marks](commit-without-marks.md)
+- [A model of committing without marks](commit-rule-model.md)
+- [Marks in a versioned bucket](marks-in-a-versioned-bucket.md)
+- [Damage that spreads](damage.md)
+- [A node that copies checkpoints for ever](copying-for-ever.md)
+- [Faults that overlap](overlapping-faults.md)
+
+## Backups and the archive
+
+- [The archive](archive.md)
+- [What a restored cluster must not do](restores.md)
+- [One search for a table that comes back](tables-that-come-back.md)
+
+## Exactly once
+
+- [Keys and outcomes](keys-and-outcomes.md)
+- [When a rerun is "done"](reruns.md)
+- [One rule for runs](one-rule-for-runs.md)
+- [No refusal for files that are live](live-files.md)
+- [Refusals and live files](refusals-and-live-files.md)
+- [A doubtful removal of a branch](dropped-branches.md)
+
+## The commit path
+
+- [Tables as rows, replies from chunks](rows-and-rendering.md)
+- [Pipelining a table's commits](pipelining.md)
+- [Building a version without waiting under its lock](building-without-waiting.md)
+- [Fewer waits for storage](waiting-for-storage.md)
+- [Guessing a standard commit's manifests](guessed-manifests.md)
+- [Lending tables to transactions](loans.md)
+- [Validated commits](validated-commits.md)
+
+## Hot tables
+
+- [Rebase](rebase.md)
+- [Rebase by default](rebase-by-default.md)
+- [Turns](turns.md)
+- [Turns that help](turns-that-help.md)
+- [Turns beside appends](turns-beside-appends.md)
+- [Strict, turns, rebase and both, on the same traffic](hot-table-measurements.md)
+
+## History and deleting files
+
+- [Expiry that nothing holds up](expiry.md)
+- [An expiry in a stock transaction](expiry-in-a-transaction.md)
+- [The window, second build](window.md)
+- [Deleting files a day late](deleting-files.md)
+- [A purge deletes only where nobody else has been](purging-unshared-directories.md)
+- [Which directory a new table may take](allotting-directories.md)
+- [One collector: a chain of differences, and no index of files](collector-design.md)
+- [Orphans: only what was written while the table was managed](orphan-files.md)
+- [Deletion locks: two rows for a batch, and one for an area](deletion-locks-by-batch.md)
+- [Finishing with idle tables](idle-tables.md)
+- [Ranking tables by their health](table-health.md)
+- [The compaction job](compaction-job.md)
+
+## Ownership and failover
+
+- [Forwarding to the owner](forwarding.md)
+- [Deciding that an owner is gone](liveness.md)
+- [Failover in about half a second](failover.md)
+- [Slow nodes, and nodes that come back](slow-nodes.md)
+- [Requests that wait at a silent node](silent-nodes.md)
+- [A cold node](cold-start.md)
+- [Zones](zones.md)
+- [Scaling out](scale.md)
+- [The peak through a node's death, on separate machines](peak-through-a-death.md)
+
+## Overload and memory
+
+- [Past capacity](overload.md)
+- [One rule for admission](admission.md)
+- [Admission at the receiving node](admission-at-entry.md)
+- [Keeping requests within the heap](memory.md)
+- [Large requests and uneven traffic](large-requests.md)
+- [Virtual threads that deadlock while loading classes](class-loading-deadlock.md)
+
+## Storage
+
+- [An S3 client of our own](lean-s3-client.md)
+- [What storage's answers are compared with](storage-answers.md)
+- [Hedging a node's requests to storage](hedging.md)
+- [Storage that says SlowDown](throttled-storage.md)
+- [A blob service of our own](blob-service.md)
+
+## Security
+
+- [Access control that cannot cost files](access-control.md)
+- [Access as a condition of the commit](access-as-a-condition.md)
+- [Access fails closed](access-in-doubt.md)
+- [Groups, creators and appends only](groups-and-creators.md)
+- [Vended credentials](vended-credentials.md)
+- [Remote signing](remote-signing.md)
+- [Certificates reload after a handshake with themselves](certificate-reload.md)
+
+## Clients
+
+- [One saved key for a commit that is rebuilt](client-commit-keys.md)
+- [One version at a time, and settling a key](client-views-and-reruns.md)
+- [The client leaves a failed node by probing, not by timing out](client-failover.md)
+- [Keeping the Java client's work small](client-cost.md)
+- [Python's appends](python-appends.md)
+
+## Iceberg and its engines
+
+- [Testing with real engines](real-engines.md)
+- [Manifests that other readers understand](other-readers.md)
+- [Never worse than a plain catalog](other-writers.md)
+- [Odd requests, judged by two libraries](odd-requests.md)
+- [Names in URLs](names-in-urls.md)
+- [Views, and what Iceberg's suites found](views-and-conformance.md)
+- [Reading the commit path against the specs](spec-review.md)
+- [Reading the code and the manual against the specs](reading-against-the-specs.md)
+- [Testing the failures that other catalogs' users have reported](field-failures.md)
+
+## Operating a cluster
+
+- [One StatefulSet, whose readiness outlasts an election](deployment.md)
+- [The launcher and local clusters](local-cluster.md)
+- [Metrics, the console and one address](watching-a-cluster.md)
+- [A console that explains trouble](console-explains.md)
+- [Events, and loads of several tables](events.md)
+
+## Speed and its measurement
+
+- [A benchmark that cannot be fooled](referee.md)
+- [A load generator that shares its cores with the system](load-generator.md)
+- [The baseline](baseline.md)
+- [Against 6335daf, on one machine](against-6335daf.md)
+- [The peak on one machine](peak.md)
+- [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
+- [What a commit costs in the catalog](commit-cost.md)
+- [Where a commit's CPU goes](where-the-cpu-goes.md)
+- [What the fixes for wrong answers cost](cost-of-the-fixes.md)
+- [Fewer bytes for a commit](fewer-bytes.md)
+- [What TLS costs](tls-cost.md)
+
+## Testing
+
+- [All tests from one queue](ci.md)
+- [Simulating blocking code](simulation.md)
+- [Comparing with Iceberg's own library](differential-test.md)
+- [Fault tests: how they check, and what they found](fault-tests.md)
+- [The demo as a test](demo.md)
+- [Where the manual promised less than the brief](weaker-promises.md)
+
+## Checks by models that had not written the code
+
+- [A check from outside](outside-check.md)
+- [An outside check of hot tables](outside-check-of-hot-tables.md)
+- [An outside check of vended keys and the archive](outside-check-of-keys-and-archive.md)
+- [An outside check of managed tables](outside-check-of-managed-tables.md)
+- [Checking terms, weights, admission and the S3 client from outside](outside-check-of-nodes.md)
+- [Checking replays and reruns from outside](outside-check-of-reruns.md)
+- [An outside check of silent nodes](outside-check-of-silent-nodes.md)
+- [An outside check of events, groups, appenders, signing and the archive](outside-check-of-the-platform.md)
