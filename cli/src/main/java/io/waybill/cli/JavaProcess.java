@@ -161,14 +161,21 @@ public final class JavaProcess {
 
     private boolean awaitExit(ProcessHandle process) {
         Optional<Process> own = started().filter(started -> started.pid() == process.pid());
-        if (own.isPresent()) {
-            return Await.until(TIME_TO_STOP, () -> !own.get().isAlive());
+        return Await.until(
+                TIME_TO_STOP, () -> own.isPresent() ? !own.get().isAlive() : !process.isAlive() || isZombie(process));
+    }
+
+    /**
+     * Where nothing reaps orphans, as in many containers, a process that has ended counts as alive for ever. It holds its
+     * ports and locks until its last thread has gone, which on a busy machine can be seconds after its first.
+     */
+    private static boolean isZombie(ProcessHandle process) {
+        try {
+            return Files.readAllLines(Path.of("/proc", Long.toString(process.pid()), "status"))
+                    .containsAll(List.of("State:\tZ (zombie)", "Threads:\t1"));
+        } catch (IOException _) {
+            return false;
         }
-        // The command line goes a moment before the ports and locks do. The pid may never go: where nothing reaps
-        // orphans, as in many containers, it stays as a zombie.
-        boolean ended = Await.until(TIME_TO_STOP, () -> !isMarked(process));
-        Await.until(Duration.ofSeconds(1), () -> !process.isAlive());
-        return ended;
     }
 
     private void signal(String signal) {

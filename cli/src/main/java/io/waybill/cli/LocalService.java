@@ -102,20 +102,12 @@ public final class LocalService {
 
     /** A planned stop. */
     public void stop() {
-        end(process::stop);
+        process.stop();
     }
 
     /** A crash. */
     public void kill() {
-        end(process::kill);
-    }
-
-    /** On a busy machine a process can hold its ports for seconds after it seems to have gone. */
-    private void end(Runnable how) {
-        if (isRunning()) {
-            how.run();
-            Await.until(TIME_TO_START, () -> ports.stream().allMatch(Ports::isFree));
-        }
+        process.kill();
     }
 
     public void pause() {

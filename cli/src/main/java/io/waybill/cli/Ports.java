@@ -95,7 +95,7 @@ public record Ports(int first) {
     }
 
     /** Binds without listening. A child that another thread is starting holds a copy of the socket for a moment. */
-    static boolean isFree(int port) {
+    private static boolean isFree(int port) {
         try (Socket probe = new Socket()) {
             probe.setReuseAddress(true);
             probe.bind(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
