@@ -16,6 +16,7 @@ import io.waybill.harness.http.Message;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -64,9 +65,13 @@ class SlowNodeTest {
     @Test
     void aNodeThatThawsNeverClaimsTheWeightThatItHadBefore() throws Exception {
         LocalService node = cluster.leader();
-        // Nodes that have served for under 15 s are equally cold, and all keep their weights.
+        // While the nodes are new, all keep their weights. One that has lost its weight for being slow shows that to be
+        // over.
+        Runnable heal = Slowdown.SLOW_STORAGE.begin(cluster, node);
         await().atMost(IN_THE_END)
-                .pollDelay(Duration.ofSeconds(25))
+                .until(() -> Files.readString(node.process().log()).contains("gives up its tables"));
+        heal.run();
+        await().atMost(IN_THE_END)
                 .until(() -> get(node, "/readyz?min-weight=50").status() == 200);
 
         try (Socket check =
