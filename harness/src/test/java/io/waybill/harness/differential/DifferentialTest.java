@@ -2,10 +2,7 @@ package io.waybill.harness.differential;
 
 import static org.junit.jupiter.api.DynamicTest.dynamicTest;
 
-import io.waybill.cli.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -14,13 +11,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Waybill and Iceberg's own library get the same work, and must agree. A seed names the work. */
-class DifferentialTest {
+class DifferentialTest extends OnADirectory {
     private static final ExecutorService THREADS =
             Executors.newFixedThreadPool(Math.clamp(Runtime.getRuntime().availableProcessors(), 3, 9));
     /**
@@ -29,21 +24,9 @@ class DifferentialTest {
      */
     private static final long[] HARD_SEEDS = {42, 243, 257, 1056, 1075};
 
-    private static LocalCluster cluster;
-
-    /** The warehouse is a directory, where looking for every file after every commit costs little. */
-    @BeforeAll
-    static void startCluster(@TempDir Path dir) throws IOException {
-        cluster = LocalCluster.in(dir.resolve("cluster"))
-                .config("warehouse", Files.createDirectory(dir.resolve("lake")).toString())
-                .brief()
-                .start();
-    }
-
     @AfterAll
-    static void stopCluster() {
+    static void stopThreads() {
         THREADS.shutdownNow();
-        cluster.close();
     }
 
     /** A scenario has one thread and mostly waits, so several run at once. */

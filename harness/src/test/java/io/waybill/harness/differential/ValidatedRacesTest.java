@@ -3,14 +3,12 @@ package io.waybill.harness.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
-import io.waybill.cli.LocalCluster;
 import io.waybill.harness.differential.Job.Kind;
 import io.waybill.harness.differential.Job.Order;
 import io.waybill.harness.differential.Writer.Client;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,9 +23,6 @@ import java.util.stream.Stream;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.ValidationException;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Our client commits an update with drawn checks. Rivals land before it is built, and more while its request is held.
  * Iceberg's own library meets the same rivals, and must come to the same verdict and the same rows.
  */
-class ValidatedRacesTest {
+class ValidatedRacesTest extends OnADirectory {
     private static final int RACES = 16;
     private static final List<Kind> RIVALS = List.of(
             Kind.APPEND,
@@ -52,27 +47,12 @@ class ValidatedRacesTest {
             Kind.COMPACT,
             Kind.REWRITE_MANIFESTS);
 
-    private static LocalCluster cluster;
-
     /** How a race with a held request ended. */
     private enum End {
         LANDED_AT_ONCE,
         REFUSED_BY_THE_OWNER,
         LANDED_BY_A_RETRY,
         REFUSED_BY_A_RETRY
-    }
-
-    @BeforeAll
-    static void startCluster(@TempDir Path dir) throws IOException {
-        cluster = LocalCluster.in(dir.resolve("cluster"))
-                .config("warehouse", Files.createDirectory(dir.resolve("lake")).toString())
-                .brief()
-                .start();
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        cluster.close();
     }
 
     @ParameterizedTest

@@ -17,6 +17,7 @@ public record WindowRule(int size, long ageMillis) {
      * clients lose sight of the earlier snapshots. Set it where a long history must be kept. See journal/window.md.
      */
     public static final String SIZE = "waybill.history.window";
+
     public static final String AGE = SIZE + "-ms";
 
     /** No rule makes a window longer, by either of its numbers. */
