@@ -20,17 +20,14 @@ core: the window's start is fixed in the head row, and small lists sit beside th
 | The least age | 10 s | 0, and 10 s by default | Tests need no waits |
 
 **A stock expiry that straddles the setting of a window** compares a whole history with a window, and deletes the difference. One that
-removes something is refused for good. One that finds nothing sends a commit with no updates, exactly as a repeated `ALTER TABLE` does.
-Refusing those for ever would break jobs that set their properties at each start, so it lasts an hour. A grace period in which nothing is
-hidden was the other candidate. It does nothing for a table object that was loaded long before, and nothing for a table past the limit.
-Still open: such an object whose first expiry comes after the hour, and an expiry whose commit and refresh lie on either side of the setting.
+removes something is refused for good. One that finds nothing sends a commit with no updates, which this build refused for an hour. That left gaps,
+and [a placeholder snapshot](placeholder-snapshot.md) has replaced it.
 
 **A registered window** gets its owner's `gc.enabled` back. Keeping `false` was considered. The catalog's own deletions already spare
 what two tables share, and an engine's clean-up of a copy already destroys the original's newer files, so it would have bought little for a
 setting that nobody chose. A register over the table that has the rest is refused.
 
-**Trino's `remove_orphan_files` cannot be stopped** by anything in a reply. A stand-in snapshot with a missing list would trip it, but a load
-must never name a missing file. On a managed table with vended keys it deletes nothing, and a test on real Trino shows both.
+**Trino's `remove_orphan_files`** ignores `gc.enabled`. This build held that nothing in a reply could stop it, which was wrong: the placeholder does.
 
 ## In the Java client
 

@@ -33,7 +33,7 @@ def test_history_before_the_window_is_reached_by_range(appender: WaybillTable, r
     if refreshes:
         table.refresh()
     kept = list(table.kept_snapshots(forward=True))
-    assert len(table.metadata.snapshots) == 2
+    assert [each for each in table.metadata.snapshots if each in kept] == kept[-2:]
     other = table.catalog.load_table(table.name())
     other.append(pa.table({"id": [5]}, schema=SCHEMA))
 

@@ -133,7 +133,7 @@ class WaybillTable(Table):
         return map(Snapshot.model_validate, self._entries(query, forward=str(forward).lower(), limit="1000"))
 
     def snapshots(self) -> list[Snapshot]:
-        shown = {each.snapshot_id: each for each in super().snapshots()}
+        shown = {each.snapshot_id: each for each in super().snapshots() if not _is_placeholder(each)}
         if not shown or not self._known().hides_history():
             return list(shown.values())
         newest = max(shown.values(), key=_landing_order)
@@ -409,6 +409,11 @@ class WaybillCatalog(RestCatalog):
 
 def _order(metadata: TableMetadata) -> tuple[int, int]:
     return metadata.next_sequence_number(), metadata.last_updated_ms
+
+
+def _is_placeholder(snapshot: Snapshot) -> bool:
+    """Whether a standard reply has it in place of the snapshots that a window hides."""
+    return snapshot.summary is not None and "waybill.history.placeholder" in snapshot.summary.additional_properties
 
 
 def _landing_order(snapshot: Snapshot) -> tuple[int, int]:

@@ -232,7 +232,9 @@ class RetentionTest extends OnOneTable {
                 {"requirements": [], "updates": [{"action": "set-properties", "updates":
                   {"waybill.history.window": "3", "waybill.history.window-ms": "0"}}]}""");
 
-        assertThat(TestCatalog.metadata(remedy).snapshots()).hasSize(3);
+        assertThat(TestCatalog.metadata(remedy).snapshots())
+                .as("three and the placeholder")
+                .hasSize(4);
         table.refresh();
         land(Prepared.append(table, Lake.file(table)));
         assertThat(TestCatalog.json(get(Operation.LOAD_CHANGES, Map.of("newest", "1")))

@@ -48,7 +48,7 @@ class WindowTest extends OnOneTable {
 
         mixed.raiseFormat();
 
-        assertThat(mixed.load("t").snapshots()).hasSize(1);
+        assertThat(ids(mixed.load("t"))).hasSize(1);
     }
 
     @ParameterizedTest
@@ -100,7 +100,7 @@ class WindowTest extends OnOneTable {
         checkpoint("job", 1);
         ObjectNode empty = TestCatalog.appendOf();
         LongStream.range(1, 20_000).forEach(_ -> append(empty));
-        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(20_000);
+        assertThat(ids(catalog.load(NAME.name()))).hasSize(20_000);
 
         append(empty);
 
@@ -204,21 +204,20 @@ class WindowTest extends OnOneTable {
     }
 
     /** The library would compare the whole table that it had loaded with the window, and delete the difference. */
-    @ParameterizedTest
-    @ValueSource(ints = {0, 2})
-    void aStockExpiryThatBeganBeforeTheWindowIsRefused(int removed) {
+    @Test
+    void aStockExpiryThatBeganBeforeTheWindowIsRefused() {
         Map<String, String> stock = Map.of("library", "Apache Iceberg 1.12.0");
         List<Long> all = append(8);
         later();
         load();
         setOnNamespace(WINDOW, "3");
 
-        assertThat(expire(all.subList(0, removed), stock).status()).isEqualTo(400);
+        assertThat(expire(all.subList(0, 2), stock).status()).isEqualTo(400);
         load();
-        assertThat(expire(all.subList(0, removed), stock).status()).isEqualTo(400);
+        assertThat(expire(all.subList(0, 2), stock).status()).isEqualTo(400);
 
         catalog.advance(Duration.ofMinutes(61));
-        assertThat(expire(all.subList(0, removed), stock).status()).isEqualTo(removed == 0 ? 200 : 400);
+        assertThat(expire(all.subList(0, 2), stock).status()).isEqualTo(400);
     }
 
     @ParameterizedTest
@@ -625,8 +624,12 @@ class WindowTest extends OnOneTable {
         return ids(load());
     }
 
+    /** Without the placeholder's. */
     private static List<Long> ids(TableMetadata table) {
-        return table.snapshots().stream().map(Snapshot::snapshotId).toList();
+        return table.snapshots().stream()
+                .filter(it -> !it.summary().containsKey("waybill.history.placeholder"))
+                .map(Snapshot::snapshotId)
+                .toList();
     }
 
     private void later() {

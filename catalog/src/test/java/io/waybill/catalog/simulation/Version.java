@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.tables.state.PlaceholderSnapshot;
 import io.waybill.tables.state.WindowProperties;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
@@ -36,7 +37,13 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
                 name, 0, reply.get("metadata"), reply.path("metadata-location").textValue());
     }
 
-    static Version of(String name, long id, JsonNode json, String file) {
+    /** A window's placeholder is no part of the table, so the simulated clients pass it by. */
+    static Version of(String name, long id, JsonNode shown, String file) {
+        JsonNode json = shown;
+        if (WindowProperties.areIn(shown)) {
+            json = shown.deepCopy();
+            PlaceholderSnapshot.removeFrom(json);
+        }
         try {
             return new Version(name, id, json, TableMetadataParser.fromJson(file, json));
         } catch (ValidationException | IllegalArgumentException e) {

@@ -20,12 +20,14 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a window does to each engine, as the table in docs/concepts/window.md tells it. */
 @Execution(ExecutionMode.CONCURRENT)
 class WindowedTablesTest {
     private static final String ROWS = "SELECT id FROM waybill.window.t";
+
+    /** Leaves out the snapshot that stands for the hidden ones. */
+    private static final String REAL = " WHERE element_at(summary, 'waybill.history.placeholder') IS NULL";
 
     @Test
     void onlyWaybillsClientReadsAndCleansUpPastTheWindow(@TempDir Path dir) throws Exception {
@@ -43,7 +45,8 @@ class WindowedTablesTest {
             stock.run(resume);
             stock.run("DRAIN");
             IntStream.range(1, 6).forEach(id -> stock.run("INSERT INTO window.t VALUES (%d)".formatted(id)));
-            assertThat(trino.run("SELECT * FROM waybill.window.\"t$history\"")).hasSize(3);
+            assertThat(trino.run("SELECT * FROM waybill.window.\"t$history\" WHERE is_current_ancestor"))
+                    .hasSize(3);
             stock.run("REFRESH TABLE window.t");
             String[] head = {"0", "1", "2", "3", "4", "5"};
             SoftAssertions then = new SoftAssertions();
@@ -79,9 +82,10 @@ class WindowedTablesTest {
             stock.run("CALL system.rewrite_data_files(table => 'window.t')");
             then.assertThat(stock.run(ROWS)).containsExactlyInAnyOrder(head);
 
-            trino.run(byTrino.formatted("remove_orphan_files"));
-            then.assertThatThrownBy(() -> ours.run("ALTER TABLE window.t CREATE TAG old AS OF VERSION " + first))
-                    .hasMessageContaining("cannot be brought back");
+            then.assertThatThrownBy(() -> trino.run(byTrino.formatted("remove_orphan_files")))
+                    .hasMessageContaining("Error accessing manifest file");
+            ours.run("ALTER TABLE window.t CREATE TAG old AS OF VERSION " + first);
+            then.assertThat(trino.run(ROWS + " FOR VERSION AS OF 'old'")).containsExactly("0");
             then.assertThatThrownBy(() -> python.run("""
                     import datetime
                     t = catalog.load_table("window.t")
@@ -131,7 +135,7 @@ class WindowedTablesTest {
             }
             spark.run("REFRESH TABLE " + table);
             IntStream.range(0, 3).forEach(id -> spark.run("INSERT INTO %s VALUES ('spark', %d)".formatted(table, id)));
-            assertThat(trino.run("SELECT snapshot_id FROM " + namespace + ".\"t$snapshots\""))
+            assertThat(trino.run("SELECT snapshot_id FROM " + namespace + ".\"t$snapshots\"" + REAL))
                     .hasSize(4);
 
             try (Engine flink = Engine.flink(site, Client.STOCK)) {
@@ -220,15 +224,12 @@ class WindowedTablesTest {
 
             spark.run("REFRESH TABLE epoch.sink");
             assertThat(spark.run("SELECT id FROM epoch.sink")).containsExactlyInAnyOrder("0", "1", "2", "7");
-            assertThat(spark.run("SELECT snapshot_id FROM epoch.sink.snapshots"))
+            assertThat(spark.run("SELECT snapshot_id FROM epoch.sink.snapshots" + REAL))
                     .hasSize(3);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Trino removes orphan files whatever gc.enabled says",
-            withExceptions = AssertionError.class)
     void trinosOrphanFileRemovalSparesHiddenSnapshots() throws Exception {
         Site site = Site.shared(Backend.BLOB_SERVICE);
         try (Engine trino = Engine.trino(site)) {
@@ -238,7 +239,6 @@ class WindowedTablesTest {
         }
     }
 
-    /** On a managed table, which is safe from it only where the engine has no keys of its own. */
     static void assertThatHistorySurvivesOrphanFileRemoval(Engine trino, NodeClient admin, String schema) {
         String table = "waybill." + schema + ".windowed";
         Consumer<String> setWindow = size -> admin.post(
@@ -255,7 +255,8 @@ class WindowedTablesTest {
         setWindow.accept("1");
         trino.run("CREATE TABLE %s (id int)".formatted(table));
         trino.run("INSERT INTO %s VALUES (1)".formatted(table));
-        String hidden = trino.value("SELECT snapshot_id FROM waybill.%s.\"windowed$snapshots\"".formatted(schema));
+        String hidden =
+                trino.value("SELECT snapshot_id FROM waybill.%s.\"windowed$snapshots\"".formatted(schema) + REAL);
         trino.run("DELETE FROM " + table);
 
         var _ = catchThrowable(() ->

@@ -87,7 +87,7 @@ class PagedHistoryTest extends OnACluster {
     @Test
     void timeTravelAndWalksFetchTheirOwnRange() {
         WaybillTable table = catalog.table(name);
-        assertThat(observed.snapshots()).hasSize(5);
+        assertThat(observed.snapshots()).as("five and the placeholder").hasSize(6);
 
         assertThat(table.newScan().useSnapshot(30).planFiles()).hasSize(1);
         assertThat(table.snapshotAsOf(START_MILLIS + 300_500).snapshotId()).isEqualTo(300);
@@ -201,7 +201,8 @@ class PagedHistoryTest extends OnACluster {
         created.newAppend().commit();
         long shown = created.currentSnapshot().snapshotId();
         assertThat(stock.loadTable(TableIdentifier.of(name.namespace(), "new")).snapshots())
-                .hasSize(1);
+                .as("one and the placeholder")
+                .hasSize(2);
 
         Transaction transaction = created.newTransaction();
         transaction.newAppend().commit();

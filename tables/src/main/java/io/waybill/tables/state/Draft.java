@@ -348,6 +348,7 @@ public final class Draft {
     /** @param liveFiles see {@link Lineage.Landed} */
     public void addSnapshot(SnapshotInfo snapshot, long source, long liveFiles) {
         SnapshotRules.check(snapshot.summary());
+        PlaceholderSnapshot.requireOtherId(snapshot.id());
         if (snapshot.keyId() != null) {
             Footprint.addUnreadable(rows, tableId);
         }

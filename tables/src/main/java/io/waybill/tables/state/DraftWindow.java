@@ -49,7 +49,7 @@ final class DraftWindow {
     Window carried(WindowRule rule) {
         Window last = draft.base().window();
         if (last == null) {
-            return new Window(rule, draft.isNew() ? 0 : draft.nowMillis(), 0, 0, Sinks.Hold.UNKNOWN);
+            return new Window(rule, 0, 0, Sinks.Hold.UNKNOWN);
         }
         // On format 3, a sink's first upsert needs history that the window may have passed.
         boolean mayReachBack = branchMovedBack
@@ -63,7 +63,7 @@ final class DraftWindow {
                         || Sinks.commitIn(draft))) {
             sinks = new Sinks.Hold(sinks.from(), 0);
         }
-        return new Window(rule, last.sinceMillis(), rule.equals(last.rule()) ? last.first() : 0, 0, sinks);
+        return new Window(rule, rule.equals(last.rule()) ? last.first() : 0, 0, sinks);
     }
 
     /** What a metadata file holds, of the version whose lists the draft has. */
@@ -87,7 +87,7 @@ final class DraftWindow {
         HistoryList snapshots = first >= candidates.firstOrdinalOr(first)
                 ? candidates.from(first, version)
                 : source.from(ListKind.SNAPSHOTS, first).inMemory();
-        known = new Excerpt(source, new Window(rule, last.sinceMillis(), first, staleAt, sinks), snapshots);
+        known = new Excerpt(source, new Window(rule, first, staleAt, sinks), snapshots);
         return known;
     }
 

@@ -8,6 +8,7 @@ import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.Reservation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,14 +36,13 @@ public final class MetadataJson {
 
     /** As stock clients and metadata files have it: whole, or its window. */
     public static List<Segment> standard(TableState table) {
-        return table.head().window() == null ? whole(table) : render(table, standardFields(table), table.shown());
+        return table.head().window() == null ? whole(table) : renderStandard(table, table.shown());
     }
 
     /** The same with only the snapshots that refs point to. */
     public static List<Segment> refsOnly(TableState table) {
         Function<ListKind, HistoryList> shown = table.shown();
-        return render(
-                table, standardFields(table), kind -> kind == ListKind.SNAPSHOTS ? named(table) : shown.apply(kind));
+        return renderStandard(table, kind -> kind == ListKind.SNAPSHOTS ? named(table) : shown.apply(kind));
     }
 
     /** With a {@linkplain Definition#briefFields brief} definition, and no lists but the snapshots from an ordinal on. */
@@ -112,10 +112,10 @@ public final class MetadataJson {
         return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
     }
 
-    private static List<Segment> standardFields(TableState table) {
+    private static List<Segment> renderStandard(TableState table, Function<ListKind, HistoryList> lists) {
         return table.head().window() == null
-                ? table.definition().fields()
-                : table.definition().windowFields();
+                ? render(table, lists)
+                : render(table, table.definition().windowFields(), lists, PlaceholderSnapshot.isShownIn(table));
     }
 
     private static HistoryList named(TableState table) {
@@ -126,28 +126,42 @@ public final class MetadataJson {
         return render(table, table.definition().fields(), lists);
     }
 
-    /** The small fields come first, so that a reader who wants only those can stop early. */
     private static List<Segment> render(
             TableState table, List<Segment> definition, Function<ListKind, HistoryList> lists) {
+        return render(table, definition, lists, false);
+    }
+
+    /** The small fields come first, so that a reader who wants only those can stop early. */
+    private static List<Segment> render(
+            TableState table,
+            List<Segment> definition,
+            Function<ListKind, HistoryList> lists,
+            boolean withPlaceholder) {
+        Map<String, SnapshotRef> refs = withPlaceholder ? PlaceholderSnapshot.withTag(table.refs()) : table.refs();
         List<Segment> out = new ArrayList<>(32);
         long forRefs = 0;
-        for (String name : table.refs().keySet()) {
+        for (String name : refs.keySet()) {
             forRefs += COPIES_OF_TEXT * (name.length() + BYTES_PER_REF);
         }
         Reservation.take(forRefs);
-        out.add(Segment.plain(
-                changingFields(table).append(definition.isEmpty() ? "" : ",").toString()));
+        out.add(Segment.plain(changingFields(table, refs)
+                .append(definition.isEmpty() ? "" : ",")
+                .toString()));
         Reservation.giveBack(forRefs - forRefs / COPIES_OF_TEXT);
         out.addAll(definition);
         for (ListKind kind : ListKind.values()) {
             out.add(LIST_STARTS.get(kind.ordinal()));
-            lists.apply(kind).renderTo(out);
+            HistoryList list = lists.apply(kind);
+            if (withPlaceholder && kind == ListKind.SNAPSHOTS) {
+                out.add(Segment.plain(PlaceholderSnapshot.json(table) + (list.size() == 0 ? "" : ",")));
+            }
+            list.renderTo(out);
         }
         out.add(END);
         return out;
     }
 
-    private static StringBuilder changingFields(TableState table) {
+    private static StringBuilder changingFields(TableState table, Map<String, SnapshotRef> refs) {
         Head head = table.head();
         int formatVersion = table.definition().formatVersion();
         StringBuilder out =
@@ -158,12 +172,12 @@ public final class MetadataJson {
         if (formatVersion >= 3) {
             out.append(",\"next-row-id\":").append(head.nextRowId());
         }
-        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
+        SnapshotRef main = refs.get(SnapshotRef.MAIN_BRANCH);
         String none = formatVersion >= 3 ? "null" : "-1";
         out.append(",\"current-snapshot-id\":").append(main == null ? none : String.valueOf(main.snapshotId()));
         out.append(",\"refs\":{");
-        table.refs().forEach((name, ref) -> out.append(quote(name) + ":" + toJson(ref) + ","));
-        out.setLength(out.length() - (table.refs().isEmpty() ? 0 : 1));
+        refs.forEach((name, ref) -> out.append(quote(name) + ":" + toJson(ref) + ","));
+        out.setLength(out.length() - (refs.isEmpty() ? 0 : 1));
         return out.append('}');
     }
 

@@ -9,11 +9,10 @@ import io.waybill.ledger.Unpacker;
  *
  * <p>Only rendering heeds it. Whatever decides a commit or a deletion reads the whole lists.
  *
- * @param sinceMillis when the table got a window, or 0 if it began with one
  * @param first the ordinal from which entries are shown. Older snapshots are shown only if a ref names them
  * @param staleAtMillis when a new file would hold less, or 0 if time alone changes nothing
  */
-public record Window(WindowRule rule, long sinceMillis, long first, long staleAtMillis, Sinks.Hold sinks) {
+public record Window(WindowRule rule, long first, long staleAtMillis, Sinks.Hold sinks) {
     /** Whether stock clients see a snapshot only if a ref names it. */
     public boolean hasPassed(Lineage.Landed snapshot) {
         return snapshot.ordinal() < first;
@@ -28,12 +27,11 @@ public record Window(WindowRule rule, long sinceMillis, long first, long staleAt
                 new WindowRule((int) in.number(), in.number()),
                 in.number(),
                 in.number(),
-                in.number(),
                 new Sinks.Hold(in.number(), in.number()));
     }
 
     void write(Packer out) {
-        out.number(rule.size()).number(rule.ageMillis()).number(sinceMillis).number(first);
+        out.number(rule.size()).number(rule.ageMillis()).number(first);
         out.number(staleAtMillis).number(sinks.from()).number(sinks.serial());
     }
 }

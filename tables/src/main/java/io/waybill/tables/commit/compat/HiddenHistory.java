@@ -8,7 +8,6 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.Window;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * {@link io.waybill.tables.commit.StandardCommit}, and it does nothing on a table without a window.
  */
 public final class HiddenHistory {
-    /** For so long after a table gets a window, an expiry that began without one may still be running. */
-    private static final Duration LATE_EXPIRY = Duration.ofHours(1);
-
     /** A search for a snapshot's files that needs more requests to storage than this lets it pass. */
     private static final int MAX_REQUESTS = 5000;
 
@@ -93,24 +89,16 @@ public final class HiddenHistory {
                 .anyMatch(it -> it instanceof MetadataUpdate.RemoveSnapshots
                         || it instanceof MetadataUpdate.RemoveSchemas
                         || it instanceof MetadataUpdate.RemovePartitionSpecs);
-        if (!(removes || updates.isEmpty()) || sender.seesAllHistory() || draft.isNew() || !draft.hasWindow()) {
+        if (!removes || sender.seesAllHistory() || draft.isNew() || !draft.hasWindow()) {
             return;
         }
         // A transaction that has deleted its branch's files already must land, or the branch stays unreadable.
         if (expiry.hasStruck(draft.lineage())) {
             return;
         }
-        if (removes && (sender.cleansUpByComparison() || !knowsOldestSnapshot(draft))) {
+        if (sender.cleansUpByComparison() || !knowsOldestSnapshot(draft)) {
             throw Refusal.badRequest("This client sees only the table's window, so it cannot tell what may be removed."
                     + " Let the catalog expire snapshots, or use Waybill's Java client");
-        }
-        Window window = draft.base().window();
-        // An expiry that finds nothing to remove sends no updates, and cleans up all the same.
-        if (sender.cleansUpByComparison()
-                && (window == null || window.sinceMillis() > draft.nowMillis() - LATE_EXPIRY.toMillis())) {
-            throw Refusal.badRequest(
-                    "For an hour after a table gets a window, a commit that changes nothing is refused:"
-                            + " it may be an expiry that would go on to delete the files of hidden snapshots");
         }
     }
 

@@ -27,6 +27,7 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.PlaceholderSnapshot;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.WindowProperties;
@@ -90,7 +91,11 @@ public final class Import implements Change {
         String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
         Reservation.takeToParse(json);
         return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {
-            boolean repaired = (node instanceof ObjectNode object && repair(object)) || WindowProperties.areIn(node);
+            boolean isWindow = WindowProperties.areIn(node);
+            if (isWindow) {
+                PlaceholderSnapshot.removeFrom(node);
+            }
+            boolean repaired = (node instanceof ObjectNode object && repair(object)) || isWindow;
             return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, locks, isOutOfTime);
         }));
     }
