@@ -31,6 +31,7 @@ import io.waybill.server.console.Console;
 import io.waybill.server.credentials.Delegation;
 import io.waybill.server.credentials.Mechanism;
 import io.waybill.server.http.Acceptor;
+import io.waybill.server.http.Batching;
 import io.waybill.server.http.CarrierWatchdog;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
@@ -54,6 +55,7 @@ import io.waybill.server.security.AuditLog;
 import io.waybill.server.security.Certificates;
 import io.waybill.server.security.TokenAccess;
 import io.waybill.storage.LocalFileIO;
+import io.waybill.storage.PacedPolling;
 import io.waybill.storage.Storage;
 import io.waybill.storage.WholeFileIO;
 import io.waybill.storage.s3.LeanS3FileIO;
@@ -89,6 +91,7 @@ public final class Node implements AutoCloseable {
     private final FileIO storage;
     private final ArchiveLocation archive;
     private final StorageProbe storageProbe;
+    private final Batching batching;
     private final RaftLedger raft;
     private final ClusterFormat format;
     private final WarehouseSeals seals;
@@ -124,6 +127,7 @@ public final class Node implements AutoCloseable {
                         .clock(MachineClock.withWall(seams.clock()))
                         .tls(certificates == null ? null : certificates::forNodes)
                         .archive(archive.config())
+                        .batching(PacedPolling::pause, PacedPolling::new)
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);
         format = new ClusterFormat(raft, config.id(), ClusterFormat.NEWEST);
@@ -142,6 +146,8 @@ public final class Node implements AutoCloseable {
         liveness = new Liveness(config.id(), this::memberIds, this::catchUp, raft.messenger());
         storageProbe = new StorageProbe(marks(config, storage), config.id());
         liveness.watchStorage(storageProbe::silence);
+        batching = new Batching(storageProbe::requestTime);
+        metrics.watch(batching);
         ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
 
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
@@ -290,6 +296,7 @@ public final class Node implements AutoCloseable {
             certificates.watch(listener::present);
         }
         storageProbe.start();
+        batching.start();
         readZones();
         liveness.start();
         repeat(NEGOTIATION_PAUSE, this::introduce);
@@ -353,6 +360,7 @@ public final class Node implements AutoCloseable {
 
     private void release() {
         liveness.close();
+        batching.close();
         storageProbe.close();
         if (certificates != null) {
             certificates.close();

@@ -2,6 +2,8 @@ package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
+import io.netty.channel.SelectStrategyFactory;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +27,8 @@ public final class RaftConfig {
     private Duration stuckAfter = Duration.ofSeconds(60);
     private Duration hashInterval = Duration.ofHours(6);
     private long checkpointBytes = 512L << 20;
+    private Supplier<Duration> batchingPause = () -> Duration.ZERO;
+    private SelectStrategyFactory polling = DefaultSelectStrategyFactory.INSTANCE;
     private boolean diskGuard = true;
     private boolean marksEveryCommit;
     private @Nullable Supplier<MutualTls> tls;
@@ -75,6 +79,18 @@ public final class RaftConfig {
     /** Asked at each new connection, so that certificates can change while the node runs. */
     public RaftConfig tls(@Nullable Supplier<MutualTls> value) {
         tls = value;
+        return this;
+    }
+
+    /**
+     * Lets messages gather, to save CPU.
+     *
+     * @param pause how much longer the rounds of a busy log should now be
+     * @param strategy how the threads that carry forwarded requests poll
+     */
+    public RaftConfig batching(Supplier<Duration> pause, SelectStrategyFactory strategy) {
+        batchingPause = pause;
+        polling = strategy;
         return this;
     }
 
@@ -157,6 +173,14 @@ public final class RaftConfig {
 
     public Duration electionTimeout() {
         return electionTimeout;
+    }
+
+    public Duration batchingPause() {
+        return batchingPause.get();
+    }
+
+    public SelectStrategyFactory polling() {
+        return polling;
     }
 
     public Duration patience() {

@@ -205,7 +205,7 @@ final class Replication implements AutoCloseable {
     }
 
     private Pacer pacer(Lane lane, Runnable step) {
-        return new Pacer(network.thread(lane), marks::writeTime, step);
+        return new Pacer(network.thread(lane), marks::writeTime, config::batchingPause, step);
     }
 
     private void closeIfFails(Runnable step) {

@@ -4,9 +4,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.IoHandlerFactory;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
+import io.waybill.storage.PacedPolling;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,11 @@ public final class Acceptor extends NioTransport implements Transport {
                 port.channel().config().setAutoRead(open < maxSockets);
             }
         });
+    }
+
+    @Override
+    public IoHandlerFactory ioHandlerFactory() {
+        return PacedPolling.LOOPS;
     }
 
     @Override

@@ -27,7 +27,6 @@ public final class CarrierWatchdog implements AutoCloseable {
 
     private static final VirtualThreadSchedulerMXBean SCHEDULER =
             ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
-    private static final int USUAL_CARRIERS = SCHEDULER.getParallelism();
 
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("carriers").daemon().factory());
@@ -79,7 +78,7 @@ public final class CarrierWatchdog implements AutoCloseable {
             }
             ticksUntilShrink = TICKS_TO_SHRINK;
         } else if (ticksUntilShrink > 0 && --ticksUntilShrink == 0) {
-            SCHEDULER.setParallelism(USUAL_CARRIERS);
+            SCHEDULER.setParallelism(Threads.USUAL_CARRIERS);
         }
         // This tells an idle node from a stuck one.
         if (idleTicks > 0) {

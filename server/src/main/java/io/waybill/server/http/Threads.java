@@ -5,12 +5,18 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import com.google.common.collect.Streams;
 import io.vertx.core.Vertx;
 import io.vertx.core.internal.VertxInternal;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** Waking another thread costs more than handling a small message, and a large one would hold up an event loop. */
 public final class Threads {
+    /** How many carriers of virtual threads the process began with. {@link Batching} and {@link CarrierWatchdog} vary that. */
+    public static final int USUAL_CARRIERS = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
+            .getParallelism();
+
     private static final LongAdder STARTED = new LongAdder();
 
     public static final Executor VIRTUAL = task -> Thread.startVirtualThread(() -> {

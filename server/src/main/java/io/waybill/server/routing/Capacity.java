@@ -2,6 +2,7 @@ package io.waybill.server.routing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.waybill.server.http.Threads;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -38,7 +39,7 @@ abstract class Capacity {
     }
 
     /** A node that shares its machine sees all of the cores, and is given carrier threads for its share of them. */
-    private static int usableCores() {
-        return Math.min(Runtime.getRuntime().availableProcessors(), SCHEDULER.getParallelism());
+    static int usableCores() {
+        return Math.min(Runtime.getRuntime().availableProcessors(), Threads.USUAL_CARRIERS);
     }
 }

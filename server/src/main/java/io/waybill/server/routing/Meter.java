@@ -3,7 +3,6 @@ package io.waybill.server.routing;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import jdk.management.VirtualThreadSchedulerMXBean;
 
 /** The CPU that this process has used over about the last half second. {@link Liveness} reads it once a tick. */
 final class Meter {
@@ -12,10 +11,7 @@ final class Meter {
 
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     /** Cores that are taken from the process later are missed, so they are counted once. */
-    private final int cores = Math.min(
-            Runtime.getRuntime().availableProcessors(),
-            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class)
-                    .getParallelism());
+    private final int cores = Capacity.usableCores();
 
     private long usedNanos = system.getProcessCpuTime();
     private long readAt = System.nanoTime();

@@ -3,12 +3,12 @@ package io.waybill.storage.s3;
 import com.google.common.base.Suppliers;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.waybill.storage.PacedPolling;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Connections implements AutoCloseable {
     private static final int LOOP_COUNT = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
     private static final List<EventLoop> LOOPS = Stream.<EventLoop>generate(new MultiThreadIoEventLoopGroup(
-                    LOOP_COUNT, new DefaultThreadFactory("storage", true), NioIoHandler.newFactory())::next)
+                    LOOP_COUNT, new DefaultThreadFactory("storage", true), PacedPolling.LOOPS)::next)
             .limit(LOOP_COUNT)
             .toList();
 

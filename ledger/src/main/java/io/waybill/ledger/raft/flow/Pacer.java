@@ -19,11 +19,17 @@ public final class Pacer {
 
     private final ScheduledExecutorService thread;
     private final Supplier<Duration> writeTime;
+    private final Supplier<Duration> extra;
     private final Runnable step;
     private final AtomicLong gathered = new AtomicLong();
 
-    /** @param writeTime how long a small write to storage usually takes */
-    public Pacer(ScheduledExecutorService thread, Supplier<Duration> writeTime, Runnable step) {
+    /**
+     * @param writeTime how long a small write to storage usually takes
+     * @param extra what a node that is short of CPU adds to its longest pause
+     */
+    public Pacer(
+            ScheduledExecutorService thread, Supplier<Duration> writeTime, Supplier<Duration> extra, Runnable step) {
+        this.extra = extra;
         this.writeTime = writeTime;
         this.thread = thread;
         this.step = step;
@@ -37,13 +43,16 @@ public final class Pacer {
     }
 
     /** A lone caller hardly waits. Clients also wait for storage, so a fifth of a write is little to them. */
-    static long pauseMillis(long served, Duration writeTime) {
-        return Math.min(2 * served - 1, Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS));
+    static long pauseMillis(long served, Duration writeTime, Duration extra) {
+        return Math.min(
+                2 * served - 1,
+                Math.clamp(writeTime.toMillis() / 5, BUSY_PAUSE_MILLIS, MAX_PAUSE_MILLIS)
+                        + Math.round(extra.toNanos() / 1e6));
     }
 
     private void run() {
         long served = gathered.get();
-        after(pauseMillis(served, writeTime.get()), () -> {
+        after(pauseMillis(served, writeTime.get(), extra.get()), () -> {
             if (gathered.addAndGet(-served) > 0) {
                 run();
             }

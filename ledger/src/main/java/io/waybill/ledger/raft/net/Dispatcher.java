@@ -66,6 +66,7 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
             context.channel().attr(RECEIPTS).setIfAbsent(new Receipts(request, RateLimiter.create(2)));
             return;
         }
+        LeastUsedLoops.carriesRequests(request.code() == Topic.REQUEST.code);
         if (request.code() == Topic.HEARTBEAT.code) {
             context.channel().attr(HEARTBEATS_FROM).set(request.from());
         }

@@ -72,10 +72,11 @@ public final class Network implements AutoCloseable {
         this.electionTimeoutMillis = electionTimeoutMillis;
         this.config = config;
         this.cluster = cluster;
-        this.loops = new LeastUsedLoops(Lane.values().length, "raft-network");
-        this.incoming = new LeastUsedLoops(INCOMING_THREADS, "raft-incoming");
+        this.loops = new LeastUsedLoops(Lane.values().length, "raft-network", config.polling());
+        this.incoming = new LeastUsedLoops(INCOMING_THREADS, "raft-incoming", config.polling());
         this.loopOfLane =
                 Stream.generate(loops::next).limit(Lane.values().length).toList();
+        thread(Lane.REQUESTS).execute(() -> LeastUsedLoops.carriesRequests(true));
     }
 
     public long cluster() {

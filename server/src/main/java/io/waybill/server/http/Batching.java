@@ -1,0 +1,87 @@
+package io.waybill.server.http;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.OperatingSystemMXBean;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.waybill.storage.PacedPolling;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.function.Supplier;
+import jdk.management.VirtualThreadSchedulerMXBean;
+
+/**
+ * Runs a {@link BatchingPolicy} on a thread of its own, and applies it to the process's carriers and event loops. It never
+ * uses more carriers than the usual number, and leaves them alone while a {@link CarrierWatchdog} has added to that.
+ */
+public final class Batching implements MeterBinder, AutoCloseable {
+    private static final Duration BUSY_TICK = Duration.ofMillis(10);
+    private static final Duration IDLE_TICK = Duration.ofMillis(100);
+
+    /** The kernel counts CPU in hundredths of a second, so it is read less often. */
+    private static final int TICKS_PER_READING = 20;
+
+    private final VirtualThreadSchedulerMXBean scheduler =
+            ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final BatchingPolicy policy = new BatchingPolicy(Threads.USUAL_CARRIERS);
+    private final Thread thread = Thread.ofPlatform().name("batching").daemon().unstarted(this::run);
+    private final Supplier<Duration> storageTime;
+
+    /** @param storageTime how long a small request to storage has lately taken */
+    public Batching(Supplier<Duration> storageTime) {
+        this.storageTime = storageTime;
+    }
+
+    public void start() {
+        thread.start();
+    }
+
+    @Override
+    public void bindTo(MeterRegistry registry) {
+        Gauge.builder(
+                        "waybill.batching.pause.seconds",
+                        () -> PacedPolling.pause().toNanos() / 1e9)
+                .description("How long this node lets messages gather, which is 0 unless it is busy and short of CPU")
+                .register(registry);
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+        Uninterruptibles.joinUninterruptibly(thread);
+    }
+
+    private void run() {
+        try {
+            for (long tick = 0; ; tick++) {
+                long started = Threads.started();
+                long since = System.nanoTime();
+                Thread.sleep(policy.isBusy() ? BUSY_TICK : IDLE_TICK);
+                policy.noteThreads(
+                        Duration.ofNanos(System.nanoTime() - since),
+                        Threads.started() - started,
+                        scheduler.getQueuedVirtualThreadCount());
+                if (policy.isBusy() && tick % TICKS_PER_READING == 0) {
+                    policy.noteMachine(system.getCpuLoad(), storageTime.get());
+                }
+                apply(policy.carriers(), policy.pause());
+            }
+        } catch (InterruptedException _) {
+            // The node is stopping.
+        } finally {
+            apply(Threads.USUAL_CARRIERS, Duration.ZERO);
+        }
+    }
+
+    private void apply(int carriers, Duration pause) {
+        PacedPolling.setPause(pause);
+        int before = scheduler.getParallelism();
+        if (before != carriers && before <= Threads.USUAL_CARRIERS) {
+            scheduler.setParallelism(carriers);
+            // The scheduler wakes carriers only when it is given a task.
+            Thread.startVirtualThread(() -> {});
+        }
+    }
+}
