@@ -2,20 +2,20 @@ package io.waybill.storage.s3;
 
 import com.google.common.primitives.Bytes;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;
@@ -58,19 +58,22 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         request.lastAddress().set(address);
         next.beginStage(request.length(), this::close);
         try {
-            FullHttpRequest http = new DefaultFullHttpRequest(
-                    HttpVersion.HTTP_1_1,
-                    request.method(),
-                    request.target(),
-                    Unpooled.wrappedBuffer(Integer.MAX_VALUE, request.body().toArray(byte[][]::new)));
-            next.headers.forEach(http.headers()::add);
-            if (request.hasBody()) {
-                HttpUtil.setContentLength(http, request.length());
-            }
-            sent = channel.writeAndFlush(http).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+            sent = channel.writeAndFlush(request.encode(next.headers, channel.alloc()))
+                    .addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
         } catch (IllegalArgumentException e) {
             fail(e);
         }
+    }
+
+    /** The handler that goes before this one. The response to a HEAD has no body, whatever length it gives. */
+    ChannelHandler newDecoder() {
+        return new HttpResponseDecoder(new HttpDecoderConfig().setMaxChunkSize(1 << 20)) {
+            @Override
+            protected boolean isContentAlwaysEmpty(HttpMessage response) {
+                return (exchange != null && exchange.request.method().equals(HttpMethod.HEAD))
+                        || super.isContentAlwaysEmpty(response);
+            }
+        };
     }
 
     boolean isOpen() {

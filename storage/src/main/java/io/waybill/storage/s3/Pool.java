@@ -5,11 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -154,7 +153,7 @@ final class Pool {
                 .group(loop)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 0)
-                .handler(new HttpClientCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20), false, false))
+                .handler(new ChannelInboundHandlerAdapter())
                 .connect(address, target.port);
         first.beginStage(0, () -> connecting.cancel(false));
         // A failure to make the socket is reported on another thread.
@@ -178,7 +177,7 @@ final class Pool {
             connection.close();
             return;
         }
-        channel.pipeline().addLast(connection);
+        channel.pipeline().addLast(connection.newDecoder(), connection);
         if (target.tls != null) {
             channel.pipeline().addFirst(target.tls.newHandler(channel.alloc(), target.host, target.port));
         }

@@ -1,8 +1,16 @@
 package io.waybill.storage.s3;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.collect.ObjectArrays;
 import com.google.common.escape.Escaper;
 import com.google.common.net.InetAddresses;
 import com.google.common.net.PercentEscaper;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpMethod;
 import java.net.InetAddress;
 import java.net.URI;
@@ -29,6 +37,7 @@ record S3Request(
         SortedMap<String, String> headers,
         List<byte[]> body,
         AtomicReference<@Nullable InetAddress> lastAddress) {
+    private static final int MAX_COPIED_BYTES = 256 << 10;
     private static final Pattern SUBDOMAIN = Pattern.compile("[a-z0-9-]+");
     static final Escaper PATH = new PercentEscaper("-_.~/", false);
     private static final Escaper PARAMETER = new PercentEscaper("-_.~", false);
@@ -61,6 +70,34 @@ record S3Request(
                         .entrySet().stream()
                                 .map(parameter -> parameter.getKey() + "=" + PARAMETER.escape(parameter.getValue()))
                                 .collect(Collectors.joining("&"));
+    }
+
+    /**
+     * The request in HTTP/1.1, in one buffer unless it is large. Netty's headers and encoder would take nearly as long as
+     * the system call.
+     *
+     * @param signed its headers, with those that authenticate it
+     */
+    ByteBuf encode(Map<String, String> signed, ByteBufAllocator buffers) {
+        StringBuilder text = new StringBuilder(768);
+        text.append(method.name()).append(' ').append(target()).append(" HTTP/1.1\r\n");
+        signed.forEach((name, value) -> {
+            checkArgument(
+                    HttpHeaderValidationUtil.validateValidHeaderValue(value) < 0,
+                    "The header %s holds a character that HTTP forbids",
+                    name);
+            text.append(name).append(": ").append(value).append("\r\n");
+        });
+        if (hasBody()) {
+            text.append("content-length: ").append(length()).append("\r\n");
+        }
+        byte[] head = text.append("\r\n").toString().getBytes(ISO_8859_1);
+        if (length() > MAX_COPIED_BYTES) {
+            return Unpooled.wrappedBuffer(Integer.MAX_VALUE, ObjectArrays.concat(head, body.toArray(byte[][]::new)));
+        }
+        ByteBuf whole = buffers.directBuffer(head.length + (int) length()).writeBytes(head);
+        body.forEach(whole::writeBytes);
+        return whole;
     }
 
     boolean hasBody() {

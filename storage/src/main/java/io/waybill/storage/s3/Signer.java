@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -20,6 +21,7 @@ import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 /** AWS Signature Version 4. It covers the body, so storage refuses bytes that changed on the way. */
 final class Signer {
     private static final String ALGORITHM = "AWS4-HMAC-SHA256";
+    private static final String HASH_OF_NOTHING = hashOf(List.of());
     private static final DateTimeFormatter TIME =
             DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmss'Z'").withZone(ZoneOffset.UTC);
 
@@ -37,14 +39,12 @@ final class Signer {
 
     /** The request's headers, with those that authenticate it. */
     SortedMap<String, String> sign(S3Request request, Instant now) {
-        Hasher hasher = Hashing.sha256().newHasher();
-        request.body().forEach(hasher::putBytes);
         return sign(
                 request.method().name(),
                 request.path(),
                 request.query(),
                 request.headers(),
-                hasher.hash().toString(),
+                request.body().isEmpty() ? HASH_OF_NOTHING : hashOf(request.body()),
                 now);
     }
 
@@ -59,22 +59,31 @@ final class Signer {
             headers.put("x-amz-security-token", session.sessionToken());
         }
         String names = String.join(";", headers.keySet());
-        StringBuilder lines = new StringBuilder();
+        StringBuilder canonical = new StringBuilder(512);
+        canonical
+                .append(method)
+                .append('\n')
+                .append(path)
+                .append('\n')
+                .append(query)
+                .append('\n');
         headers.forEach((name, value) ->
-                lines.append(name).append(':').append(value.strip()).append('\n'));
-        String canonical = String.join("\n", method, path, query, lines, names, bodyHash);
-        String signed = String.join(
-                "\n",
-                ALGORITHM,
-                stamp.time(),
-                stamp.scope(),
-                Hashing.sha256().hashString(canonical, UTF_8).toString());
+                canonical.append(name).append(':').append(value.strip()).append('\n'));
+        canonical.append('\n').append(names).append('\n').append(bodyHash);
+        String signed = ALGORITHM + "\n" + stamp.time() + "\n" + stamp.scope() + "\n"
+                + hashOf(List.of(canonical.toString().getBytes(UTF_8)));
         headers.put(
                 "authorization",
                 ALGORITHM + " Credential=" + stamp.credentials().accessKeyId() + "/" + stamp.scope()
                         + ", SignedHeaders=" + names + ", Signature="
                         + stamp.mac().hashString(signed, UTF_8));
         return headers;
+    }
+
+    private static String hashOf(List<byte[]> body) {
+        Hasher hasher = Hashing.sha256().newHasher();
+        body.forEach(hasher::putBytes);
+        return HexFormat.of().formatHex(hasher.hash().asBytes());
     }
 
     private Stamp stampAt(Instant now) {
