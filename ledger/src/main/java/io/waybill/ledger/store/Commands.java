@@ -21,6 +21,7 @@ import java.util.zip.Inflater;
 public final class Commands {
     private static final int PLAIN = 1;
     private static final int DEFLATED = 2;
+    private static final int USUAL_BYTES = 2 << 10;
     private static final int DEFLATE_FROM_BYTES = 16 << 10;
 
     private static final int STARTS_WITH = 1;
@@ -36,7 +37,7 @@ public final class Commands {
 
     /** Encodes a command, or throws IllegalArgumentException if it takes more than {@link Command#MAX_BYTES}. */
     public static byte[] encode(Command command) {
-        Packer out = new Packer().tag(PLAIN);
+        Packer out = new Packer(USUAL_BYTES).tag(PLAIN);
         Claim claim = command.claim();
         out.flag(claim != null);
         if (claim != null) {

@@ -84,6 +84,8 @@ final class Tuning {
                 .setBlockCache(cache)
                 .setFilterPolicy(new BloomFilter(10))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true);
+                .setPartitionFilters(true)
+                // A look for an absent row asks each of the newest files, which are few and small.
+                .setPinL0FilterAndIndexBlocksInCache(true);
     }
 }
