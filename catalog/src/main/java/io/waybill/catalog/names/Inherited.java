@@ -11,6 +11,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.WindowRule;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +69,11 @@ public final class Inherited {
 
     /** The nearest first. */
     private static List<byte[]> keys(Namespace namespace) {
-        return IntStream.iterate(
-                        Math.min(namespace.length(), Names.MAX_LEVELS), levels -> levels >= 0, levels -> levels - 1)
-                .mapToObj(levels -> Namespaces.key(Names.first(levels, namespace)))
-                .toList();
+        List<byte[]> keys = new ArrayList<>();
+        for (int levels = Math.min(namespace.length(), Names.MAX_LEVELS); levels >= 0; levels--) {
+            keys.add(Namespaces.key(Names.first(levels, namespace)));
+        }
+        return keys;
     }
 
     /** Whether tables take this property from above. */

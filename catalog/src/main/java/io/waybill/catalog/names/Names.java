@@ -13,7 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +102,9 @@ public final class Names {
     }
 
     static Namespace first(int levels, Namespace namespace) {
+        if (levels == namespace.length()) {
+            return namespace; // Making one matches each level with a pattern.
+        }
         return Namespace.of(Arrays.copyOf(namespace.levels(), levels));
     }
 
@@ -174,7 +176,9 @@ public final class Names {
 
     private static Packer write(Namespace namespace, Packer out) {
         out.number(namespace.length());
-        Stream.of(namespace.levels()).forEach(out::text);
+        for (String level : namespace.levels()) {
+            out.text(level);
+        }
         return out;
     }
 }

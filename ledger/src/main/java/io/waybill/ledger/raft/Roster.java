@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Iterables;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,7 +18,10 @@ public record Roster(List<Member> voters, List<Member> nonVoters) {
     }
 
     public Optional<Member> find(String id) {
-        return all().stream().filter(member -> member.id().equals(id)).findAny();
+        return Iterables.tryFind(
+                        Iterables.concat(voters, nonVoters),
+                        member -> member.id().equals(id))
+                .toJavaUtil();
     }
 
     /** So many voters include one of every majority. */

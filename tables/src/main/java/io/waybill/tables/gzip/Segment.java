@@ -197,6 +197,11 @@ public final class Segment {
             public InputStream open() {
                 return Content.concatenate(segments, Segment::text);
             }
+
+            @Override
+            public byte[] bytes() {
+                return Bytes.concat(Lists.transform(segments, Segment::text).toArray(byte[][]::new));
+            }
         };
     }
 }

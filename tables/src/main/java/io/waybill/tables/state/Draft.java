@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SnapshotRefParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
@@ -387,7 +386,7 @@ public final class Draft {
         }
         touchedRefs.add(name);
         refs.set(name, ref);
-        rows.put(refKey(name), SnapshotRefParser.toJson(ref).getBytes(UTF_8));
+        rows.put(refKey(name), RefJson.of(ref).getBytes(UTF_8));
     }
 
     public void removeRef(String name) {

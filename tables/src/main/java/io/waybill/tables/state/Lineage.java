@@ -8,7 +8,6 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.SnapshotRefParser;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,9 +89,7 @@ public final class Lineage {
 
     public @Nullable Long headOf(String ref) {
         byte[] json = rows.get(RowKind.REF.of(tableId).text(ref).pack());
-        return json == null
-                ? null
-                : SnapshotRefParser.fromJson(new String(json, UTF_8)).snapshotId();
+        return json == null ? null : RefJson.snapshotIdIn(new String(json, UTF_8));
     }
 
     /** Whether no snapshot has ever landed in the table, apart from those of a commit that is being built. */

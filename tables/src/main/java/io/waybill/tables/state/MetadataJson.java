@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
-import org.apache.iceberg.SnapshotRefParser;
 
 /** Renders a table as Iceberg's JSON by joining pieces, so that history is neither rendered nor copied again. */
 public final class MetadataJson {
@@ -109,7 +108,9 @@ public final class MetadataJson {
     }
 
     public static String quote(String text) {
-        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+        StringBuilder quoted = new StringBuilder(text.length() + 2).append('"');
+        JsonStringEncoder.getInstance().quoteAsString(text, quoted);
+        return quoted.append('"').toString();
     }
 
     private static List<Segment> renderStandard(TableState table, Function<ListKind, HistoryList> lists) {
@@ -176,15 +177,8 @@ public final class MetadataJson {
         String none = formatVersion >= 3 ? "null" : "-1";
         out.append(",\"current-snapshot-id\":").append(main == null ? none : String.valueOf(main.snapshotId()));
         out.append(",\"refs\":{");
-        refs.forEach((name, ref) -> out.append(quote(name) + ":" + toJson(ref) + ","));
+        refs.forEach((name, ref) -> out.append(quote(name) + ":" + RefJson.of(ref) + ","));
         out.setLength(out.length() - (refs.isEmpty() ? 0 : 1));
         return out.append('}');
-    }
-
-    /** Setting up Jackson's generator takes longer than the rest of a warm reply, so the usual ref does without. */
-    private static String toJson(SnapshotRef ref) {
-        return ref.minSnapshotsToKeep() == null && ref.maxSnapshotAgeMs() == null && ref.maxRefAgeMs() == null
-                ? "{\"snapshot-id\":" + ref.snapshotId() + ",\"type\":\"" + (ref.isBranch() ? "branch" : "tag") + "\"}"
-                : SnapshotRefParser.toJson(ref);
     }
 }

@@ -111,6 +111,13 @@ public enum WriteKind {
     }
 
     private static boolean hasAny(Map<String, String> summary, List<String> prefixes) {
-        return summary.keySet().stream().anyMatch(key -> prefixes.stream().anyMatch(key::startsWith));
+        for (String key : summary.keySet()) {
+            for (String prefix : prefixes) {
+                if (key.startsWith(prefix)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 }
