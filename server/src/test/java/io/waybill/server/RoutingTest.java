@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -262,8 +263,10 @@ class RoutingTest {
         assertThat(early.join().statusCode()).isEqualTo(503);
         assertThat(early.join().body()).asString(UTF_8).contains("cannot reach a majority\"");
 
-        var late = b.start("POST", TABLE, new byte[1]);
-        await().during(Duration.ofMillis(500)).until(() -> !late.isDone());
+        await().atMost(Duration.ofMinutes(1))
+                .untilAsserted(() -> assertThat(b.start("POST", TABLE, new byte[1]))
+                        .failsWithin(Duration.ofSeconds(1))
+                        .withThrowableOfType(TimeoutException.class));
     }
 
     @Test

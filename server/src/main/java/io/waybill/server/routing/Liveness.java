@@ -42,6 +42,9 @@ public final class Liveness implements AutoCloseable {
     /** Clients, and a load balancer that checks ten times a second, have turned away from a node that is unready for so long. */
     private static final Duration UNTIL_AVOIDED = Duration.ofMillis(400);
 
+    /** Until the others have elected a leader and a balancer has seen them ready, it may send a request back here. */
+    private static final Duration UNTIL_OTHERS_READY = Duration.ofSeconds(4);
+
     private static final Duration STORAGE_DOUBTED = Duration.ofSeconds(3);
 
     /** The nodes notice an outage for all, and its end, at different times, and one that starts in it takes as long. */
@@ -304,15 +307,23 @@ public final class Liveness implements AutoCloseable {
         }
         // The waits for a turn, a twin and the log are each bounded, but they add up.
         ticksOutOfTouch = state == State.SERVING ? 0 : ticksOutOfTouch + 1;
-        // No election helps a minority, so its callers are sent off to try the others. That is done once: whoever comes
-        // after it has found no better node, and is best served by waiting.
-        if (inMinority && ticksOutOfTouch == UNTIL_AVOIDED.dividedBy(Canary.TICK)) {
+        if (inMinority && sendsCallersOff(ticksOutOfTouch)) {
             received.failOlderThan(
                     Duration.ZERO, new UnavailableException("Node " + self + " cannot reach a majority"));
         } else if (ticksOutOfTouch * TICK_MILLIS > LONGEST_ELECTION.toMillis()) {
             received.failOlderThan(
                     LONGEST_HOLD, new UnavailableException("Node " + self + " cannot reach a majority, or storage"));
         }
+    }
+
+    /**
+     * No election helps a minority, so its callers are sent off to try the others, again and again until those can be ready.
+     * Whoever comes later has found no better node, and is best served by waiting.
+     */
+    static boolean sendsCallersOff(long ticksOutOfTouch) {
+        return ticksOutOfTouch > 0
+                && ticksOutOfTouch <= UNTIL_OTHERS_READY.dividedBy(Canary.TICK)
+                && ticksOutOfTouch % UNTIL_AVOIDED.dividedBy(Canary.TICK) == 0;
     }
 
     private void follow(Set<String> ids) {
