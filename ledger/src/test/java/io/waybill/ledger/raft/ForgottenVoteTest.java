@@ -12,6 +12,7 @@ import io.waybill.ledger.raft.engine.Peers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class ForgottenVoteTest extends ForgetfulDisks {
         startWithN1LeadingAndNoTimeouts();
         cluster.isolate("n1");
         engine("n1").node().removePeer(Peers.peer(cluster.member("n2")), _ -> {});
-        electWithoutN1();
+        electAmong(List.of("n2", "n3"));
         cluster.write("n2", "acknowledged");
 
         cluster.crash("n3");
@@ -121,8 +122,7 @@ class ForgottenVoteTest extends ForgetfulDisks {
         cluster = new TestCluster(root, 3).startAll();
         for (int block = 1; block <= 2; block++) {
             cluster.close();
-            AtomicInteger refused = new AtomicInteger();
-            cluster.marks.beforeWrite = name -> checkState(!name.startsWith("terms/") || refused.incrementAndGet() < 0);
+            AtomicInteger refused = refuseReservations();
             cluster.start("n1");
             cluster.start("n2");
             await().until(() -> refused.get() > 10);
@@ -134,11 +134,51 @@ class ForgottenVoteTest extends ForgetfulDisks {
         }
     }
 
+    @Test
+    void votersWhoseTermsHaveRunOutElectNobodyUntilStorageHasReservedMore() {
+        cluster = new TestCluster(root, 3).startAll();
+        AtomicInteger refused = refuseReservations();
+        await().until(() -> {
+            cluster.ids().forEach(id -> engine(id).spendVote(RaftStatus.BLOCK_OF_TERMS));
+            return cluster.ids().stream().allMatch(id -> engine(id).term() >= RaftStatus.BLOCK_OF_TERMS);
+        });
+
+        await().until(() -> refused.get() > 10);
+        await().during(Duration.ofSeconds(3))
+                .until(() -> cluster.ids().stream().allMatch(id -> engine(id).term() == RaftStatus.BLOCK_OF_TERMS));
+
+        cluster.marks.beforeWrite = _ -> {};
+        cluster.write("n1", "later");
+    }
+
+    private AtomicInteger refuseReservations() {
+        AtomicInteger refused = new AtomicInteger();
+        cluster.marks.beforeWrite = name -> checkState(!name.startsWith("terms/") || refused.incrementAndGet() < 0);
+        return refused;
+    }
+
     private void startWithN1LeadingAndNoTimeouts() {
         cluster = new TestCluster(root, 3);
         cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(60));
-        cluster.startAll().node("n1").membership().moveLeader("n1");
+        cluster.founders.forEach(founder -> cluster.start(founder.id()));
+        electAmong(cluster.ids());
+        cluster.node("n1").membership().moveLeader("n1");
         cluster.ids().forEach(id -> cluster.node(id).sync().join());
+    }
+
+    /** A rival can depose a winner before its term has begun, and no timeout then starts another election. */
+    private void electAmong(List<String> ids) {
+        await().until(() -> {
+            Optional<String> leader =
+                    ids.stream().filter(id -> engine(id).node().isLeader()).findAny();
+            if (leader.isEmpty()) {
+                ids.forEach(id -> engine(id).giveUpOnLeader());
+                return false;
+            }
+            return ids.stream()
+                    .map(id -> cluster.node(id).status())
+                    .allMatch(status -> status.ready() && leader.get().equals(status.leader()));
+        });
     }
 
     private void electWithoutN1() {

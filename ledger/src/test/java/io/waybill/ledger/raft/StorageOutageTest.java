@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,30 @@ class StorageOutageTest {
             assertThat(cluster.ids()).allMatch(id -> cluster.has(id, "before"));
             long time = cluster.node(next).now();
             await().until(() -> cluster.node(next).now() > time + 3000);
+        }
+    }
+
+    /** It would skip the reserved terms and so unseat the leader, and nobody can be elected beyond those. */
+    @Test
+    void aRestartedVoterThatHearsTooFewOthersDoesNotStopReadsWhileStorageRefusesWrites() {
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(3));
+            cluster.startAll().write("n1", "before");
+            cluster.ids().forEach(id -> cluster.has(id, "before"));
+            List<String> followers = cluster.others(cluster.leader());
+            cluster.stop(followers.getFirst());
+            AtomicBoolean askedForTerms = new AtomicBoolean();
+            cluster.marks.beforeWrite = name -> {
+                askedForTerms.compareAndSet(false, name.startsWith("terms/"));
+                throw new IllegalStateException("The bucket is read-only");
+            };
+
+            cluster.block(followers.getFirst(), followers.getLast());
+            cluster.start(followers.getFirst());
+            await().untilTrue(askedForTerms);
+            cluster.heal();
+
+            assertThat(cluster.awaitReady().ids()).allMatch(id -> cluster.has(id, "before"));
         }
     }
 

@@ -2,6 +2,7 @@ package io.waybill.ledger.raft;
 
 import static io.waybill.ledger.raft.TestCluster.await;
 
+import com.google.common.collect.Comparators;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -24,10 +25,11 @@ final class TestTime implements InstantSource {
     volatile Duration shortestSkippedSleep = Duration.ofSeconds(2);
 
     private volatile long stoppedAtNanos = Long.MAX_VALUE;
+    private volatile Instant stoppedAt = Instant.MAX;
 
     @Override
     public Instant instant() {
-        return Instant.now().plusNanos(skippedNanos.get());
+        return Comparators.min(Instant.now(), stoppedAt).plusNanos(skippedNanos.get());
     }
 
     /** Moves every clock at once. To the nodes, a long skip is a pause of them all. */
@@ -35,14 +37,16 @@ final class TestTime implements InstantSource {
         skippedNanos.addAndGet(time.toNanos());
     }
 
-    /** Stops the monotonic clocks, so that none of the ledger's deadlines passes however slow the machine is. */
+    /** Stops every clock, so that none of the ledger's deadlines passes however slow the machine is. */
     void stop() {
         stoppedAtNanos = System.nanoTime();
+        stoppedAt = Instant.now();
     }
 
     /** Lets them catch up and run again. */
     void resume() {
         stoppedAtNanos = Long.MAX_VALUE;
+        stoppedAt = Instant.MAX;
     }
 
     /** Makes the time run several times as fast until something holds. */

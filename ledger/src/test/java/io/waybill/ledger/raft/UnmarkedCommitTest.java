@@ -91,8 +91,11 @@ class UnmarkedCommitTest extends ForgetfulDisks {
         String witness = cluster.others(leader).getLast();
         cluster.block(witness, restarted); // If it heard of a mark of the commit, the disk would not pass for intact.
         commitUnmarked();
+        cluster.block(leader, witness); // A leader that lost the other voter first would tell this one to stop.
         cluster.isolate(leader);
         cluster.crash(restarted);
+        // The restarted voter can recover its term, and so lacks only a floor.
+        cluster.marks.beforeWrite = name -> checkState(name.startsWith("terms/"));
         cluster.unblock(witness, restarted);
         rollBackAndStart(List.of(restarted));
         await().until(() -> problemOf(restarted).endsWith("with [" + leader + "]"));

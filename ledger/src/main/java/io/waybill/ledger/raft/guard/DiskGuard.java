@@ -70,7 +70,7 @@ public final class DiskGuard {
         this.engine = engine;
         this.marks = marks;
         this.voters = config.founders();
-        this.termRecovery = new TermRecovery(config.self());
+        this.termRecovery = new TermRecovery(config.self(), marks.terms());
     }
 
     public boolean isTrusted() {

@@ -16,18 +16,22 @@ import java.util.Set;
  *
  * <p>All other voters know such a term, and so do enough trusted ones to overlap every majority. Without those, the node
  * skips every {@link ReservedTerms reserved term}. That forces an election, but so few voters have no leader anyway.
+ * It skips only once storage has reserved the term of that election. Terms never fall, so it would otherwise leave the
+ * cluster without a leader for as long as storage refuses writes, even after all voters are back.
  */
 final class TermRecovery {
     /** A skip would unseat a healthy leader, so a voter that is only slow to answer gets several chances. */
     static final int SURVEYS_BEFORE_SKIPPING = 5;
 
     private final Member self;
+    private final ReservedTerms terms;
     private volatile boolean inCompany;
     private Survey previous = new Survey(Map.of());
     private int surveys;
 
-    TermRecovery(Member self) {
+    TermRecovery(Member self, ReservedTerms terms) {
         this.self = self;
+        this.terms = terms;
     }
 
     /** A node that is alone can do nothing, and does not skip, so that it unseats nobody when its network returns. */
@@ -60,6 +64,7 @@ final class TermRecovery {
         if (!inCompany || ++surveys < SURVEYS_BEFORE_SKIPPING) {
             return OptionalLong.empty();
         }
-        return OptionalLong.of(term + Math.ceilDiv(Math.max(0, reserved - term), BLOCK_OF_TERMS) * BLOCK_OF_TERMS);
+        long skipped = term + Math.ceilDiv(Math.max(0, reserved - term), BLOCK_OF_TERMS) * BLOCK_OF_TERMS;
+        return terms.include(skipped + 1) ? OptionalLong.of(skipped) : OptionalLong.empty();
     }
 }
