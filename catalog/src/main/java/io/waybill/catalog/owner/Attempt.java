@@ -359,7 +359,8 @@ final class Attempt {
         try {
             targets.forEach(target -> target.requireNoLiveFiles(drafts.get(target.lane()), ledger, refusal));
             if (targets.stream()
-                    .anyMatch(it -> inFlight.anotherAdds(it.name(), it.repeats().filesAtRisk(refusal), commit))) {
+                    .anyMatch(it -> inFlight.anotherAdds(
+                            it.name(), it.repeats().refusalGuard().filesAtRisk(refusal), commit))) {
                 throw Refusal.cannotTell("Another request is adding some of the same files. " + refusal.reason());
             }
             return refusal;

@@ -212,14 +212,15 @@ final class Target {
     void requireNoLiveFiles(@Nullable Draft draft, Ledger ledger, Refusal otherwise) {
         Rows rows = ledger.rows();
         if (draft != null) {
-            repeats.requireNoLiveFiles(
-                    new Lineage(draft.tableId(), draft.lineage().rows().before()), otherwise, ledger);
+            repeats.refusalGuard()
+                    .requireNoLiveFiles(
+                            new Lineage(draft.tableId(), draft.lineage().rows().before()), otherwise, ledger);
         }
         Stream<Lineage> meant = change().tableUuid() != null
                 ? meantInstead(draft, rows)
                 : lineages(FormerName.tables(rows, change.name()), rows);
         try {
-            meant.forEach(table -> repeats.requireNoLiveFiles(table, otherwise, ledger));
+            meant.forEach(table -> repeats.refusalGuard().requireNoLiveFiles(table, otherwise, ledger));
         } catch (Refusal live) {
             // It names a file and a snapshot of a table to which the principal may have no grant.
             throw caller.confined()

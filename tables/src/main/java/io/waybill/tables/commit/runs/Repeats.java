@@ -3,8 +3,6 @@ package io.waybill.tables.commit.runs;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.primitives.Longs;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Packer;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
@@ -12,11 +10,9 @@ import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
-import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
-import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Run;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.Runs;
@@ -29,10 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.SnapshotRef;
@@ -286,103 +280,18 @@ public final class Repeats {
                         before, addition.branch(), addition.files().get().added()));
     }
 
-    /** Refuses with a 422 if the table would suffer from the clean-up that follows the other refusal. */
-    public void requireNoLiveFiles(Lineage table, Refusal otherwise, Ledger ledger) {
-        Set<String> removed = new HashSet<>();
-        for (Addition addition : additions) {
-            Lineage.Landed landed = table.landed(addition.snapshotId());
-            if (landed != null) {
-                throw Refusal.alreadyCommitted(
-                        "Snapshot " + addition.snapshotId() + " has already landed", landed.receipt());
-            }
-            if (keepsItsFiles(addition, otherwise)) {
-                continue;
-            }
-            Addition.Files files = addition.files().get();
-            removed.addAll(files.removed());
-            // After a conflict the writer must be free to try again with a file that it moves, or another branch has.
-            Long head = moves.clears(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
-            boolean isConflict = otherwise.problem() == Problem.CONFLICT;
-            boolean followsConflict = otherwise.problem() == Problem.BAD_REQUEST && isQuestion(addition);
-            if (isConflict || followsConflict) {
-                FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
-            }
-            if (!isConflict) {
-                requireUnencrypted(table, head, otherwise);
-                // What is wrong with a question would only puzzle the client's user.
-                FileGuard.requireUnseen(
-                        table, files.added(), followsConflict ? Refusal.conflict("The commit has failed") : otherwise);
-                if (otherwise.isFailedValidation()) {
-                    requireNoneLive(table, head, files.added(), otherwise, ledger.now());
-                }
-                // A branch's census shows nothing of what another ref holds.
-                boolean censusSuffices = otherwise.isFailedValidation() && hasOneRef(table, ledger);
-                if (!censusSuffices && !followsConflict && !files.added().isEmpty()) {
-                    FileGuard.requireAllNoted(table, otherwise, ledger);
-                }
-            } else if (moves.clears(SnapshotRef.MAIN_BRANCH)) {
-                // Iceberg's library sends a replacement of the table again unchanged, so a 409 would gain it nothing.
-                requireNoneLive(table, table.headOf(SnapshotRef.MAIN_BRANCH), files.added(), otherwise, ledger.now());
-            }
-        }
-        if (otherwise.problem() != Problem.CONFLICT && !statisticsFiles.isEmpty()) {
-            FileGuard.requireUnseen(table, statisticsFiles, otherwise);
-            FileGuard.requireAllNoted(table, otherwise, ledger);
-        }
+    public RefusalGuard refusalGuard() {
+        return new RefusalGuard(additions, statisticsFiles, moves.clears(SnapshotRef.MAIN_BRANCH), this::predecessorOf);
     }
 
-    private static boolean hasOneRef(Lineage table, Ledger ledger) {
-        Packer refs = RowKind.REF.of(table.tableId());
-        AtomicInteger seen = new AtomicInteger();
-        ledger.rows().scan(refs.pack(), refs.packEnd(), (_, _) -> seen.incrementAndGet() < 2);
-        return seen.get() == 1;
-    }
-
-    /**
-     * After a conflict, Waybill's Java client asks whether its writer's run has landed by sending an append whose first
-     * entry is empty. It takes the 400 for "no", so that must not depend on the table's age.
-     */
-    private static boolean isQuestion(Addition addition) {
-        return addition.summary().containsKey(WriterSequence.NAME)
-                && addition.files().get().added().indexOf("") == 0;
-    }
-
-    /** Refuses with a 422 a commit that will not be built again, if a head has one of its files, even one that it moves. */
-    private static void requireNoneLive(
-            Lineage table, @Nullable Long headId, List<String> files, Refusal otherwise, long nowMillis) {
-        try {
-            FileGuard.requireNew(table, headId, files, Set.of(), nowMillis);
-        } catch (Refusal live) {
-            // This is no repeat: the files have landed, but the rest of the commit has not.
-            throw Refusal.cannotTell(otherwise.reason() + ". " + live.reason());
-        }
-    }
-
-    /** Nothing shows which files an encrypted snapshot has. */
-    private static void requireUnencrypted(Lineage table, @Nullable Long headId, Refusal otherwise) {
-        SnapshotInfo head = table.snapshot(headId);
-        if (head != null && head.keyId() != null) {
-            throw Refusal.cannotTell(otherwise.reason() + ". The branch is encrypted, and may have these files");
-        }
-    }
-
-    /** The files that its sender may delete at this refusal, in their canonical spelling. */
-    public Set<String> filesAtRisk(Refusal refusal) {
-        return additions.stream()
-                .filter(addition -> !keepsItsFiles(addition, refusal))
-                .flatMap(addition -> addition.files().get().added().stream())
-                .map(Locations::canonical)
-                .collect(Collectors.toSet());
+    /** The snapshot whose files an addition would inherit. */
+    private @Nullable Long predecessorOf(Lineage table, Addition addition) {
+        return moves.clears(addition.branch()) ? bases.get(addition.snapshotId()) : headFor(table, addition);
     }
 
     /** Whether a snapshot is one of the request's own, and not another that made the same run. */
     public boolean adds(long snapshotId) {
         return additionsById.containsKey(snapshotId);
-    }
-
-    /** A streaming sink deletes no data when it loses a race, and needs the 409 to find its earlier commit. */
-    private static boolean keepsItsFiles(Addition addition, Refusal refusal) {
-        return refusal.isLostRace() && SinkCheckpoints.areIn(addition.summary());
     }
 
     public static void record(
