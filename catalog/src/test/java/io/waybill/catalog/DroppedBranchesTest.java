@@ -3,7 +3,6 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,14 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DroppedBranchesTest extends OnOneTable {
     @BeforeEach
     void ageABranch() {
-        ObjectNode old = appendToBranch().request();
-        snapshotIn(old)
-                .put("timestamp-ms", catalog.ledger.now() - Duration.ofHours(2).toMillis());
-        TestCatalog.metadata(call(Operation.COMMIT_TABLE, old));
-        table.refresh();
-        table.manageSnapshots()
-                .setMaxRefAgeMs("aged", Duration.ofHours(1).toMillis())
-                .commit();
+        ageBranch("aged");
     }
 
     @Test
@@ -63,7 +55,7 @@ class DroppedBranchesTest extends OnOneTable {
                         table,
                         it -> it.manageSnapshots().renameBranch("aged", "other").commit())
                 : expiry(0);
-        long missed = land(appendToBranch()).snapshot().snapshotId();
+        long missed = land(appendToBranch("aged")).snapshot().snapshotId();
 
         assertThat(Stream.generate(() -> commit(plan).status()).limit(12)).containsOnly(409);
         assertThat(catalog.load(NAME.name()).ref("aged").snapshotId()).isEqualTo(missed);
@@ -71,8 +63,8 @@ class DroppedBranchesTest extends OnOneTable {
 
     @Test
     void aBranchThatWasRevivedCanBeDroppedOnceItsHeadIsTagged() {
-        land(appendToBranch());
-        land(appendToBranch());
+        land(appendToBranch("aged"));
+        land(appendToBranch("aged"));
         Prepared drop = Prepared.of(
                 table, it -> it.manageSnapshots().removeBranch("aged").commit());
         assertThat(TestCatalog.text(commit(drop))).contains("tag that snapshot");
@@ -88,7 +80,7 @@ class DroppedBranchesTest extends OnOneTable {
 
     @Test
     void aBranchThatWasRevivedCanBeDroppedByARequestThatAssertsItsHead() {
-        long head = land(appendToBranch()).snapshot().snapshotId();
+        long head = land(appendToBranch("aged")).snapshot().snapshotId();
 
         TestCatalog.metadata(call(Operation.COMMIT_TABLE, """
                 {"requirements": [{"type": "assert-ref-snapshot-id", "ref": "aged", "snapshot-id": %d}],
@@ -134,7 +126,7 @@ class DroppedBranchesTest extends OnOneTable {
     @Test
     void anExpiryThatRemovesSnapshotsNeverLands() {
         Prepared expiry = expiry(Long.MAX_VALUE);
-        land(appendToBranch());
+        land(appendToBranch("aged"));
 
         assertThat(Stream.generate(() -> commit(expiry).status()).limit(6)).containsOnly(409);
     }
@@ -144,7 +136,7 @@ class DroppedBranchesTest extends OnOneTable {
         land(Prepared.append(table, Lake.file(table)));
         Prepared expiry = expiry(0);
         table.manageSnapshots().replaceBranch("aged", "main").commit();
-        land(appendToBranch());
+        land(appendToBranch("aged"));
 
         assertThat(commit(expiry).status()).isEqualTo(409);
     }
@@ -162,7 +154,7 @@ class DroppedBranchesTest extends OnOneTable {
     @Test
     void anExpiryRemovesABranchThatHasAgedAgain() {
         Prepared expiry = expiry(0);
-        land(appendToBranch());
+        land(appendToBranch("aged"));
         catalog.advance(Duration.ofHours(2));
 
         land(expiry);
@@ -191,7 +183,7 @@ class DroppedBranchesTest extends OnOneTable {
     void aTransactionThatDropsABranchAndHasDeletedExpiredFilesLands(boolean appends) {
         long first = land(Prepared.append(table, Lake.file(table))).snapshot().snapshotId();
         long second = land(Prepared.append(table, Lake.file(table))).snapshot().snapshotId();
-        long head = land(appendToBranch()).snapshot().snapshotId();
+        long head = land(appendToBranch("aged")).snapshot().snapshotId();
         Transaction steps = table.newTransaction();
         steps.manageSnapshots().removeBranch("aged").commit();
         if (appends) {
@@ -233,20 +225,11 @@ class DroppedBranchesTest extends OnOneTable {
                     if (!method.getName().equals("commit")) {
                         return method.invoke(real, arguments);
                     } else if (!raced.getAndSet(true)) {
-                        land(appendToBranch());
+                        land(appendToBranch("aged"));
                     }
                     real.commit((TableMetadata) arguments[0], (TableMetadata) arguments[1]);
                     return null;
                 }),
                 NAME.name());
-    }
-
-    private Prepared appendToBranch() {
-        return Prepared.of(
-                table,
-                draft -> draft.newFastAppend()
-                        .appendFile(Lake.file(table))
-                        .toBranch("aged")
-                        .commit());
     }
 }

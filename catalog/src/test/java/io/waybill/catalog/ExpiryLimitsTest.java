@@ -19,20 +19,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ExpiryLimitsTest extends OnOneTable {
     @Test
     void aSlowExpiryKeepsABranchThatHasHadACommit() {
-        ObjectNode old = appendToBranch().request();
-        snapshotIn(old)
-                .put("timestamp-ms", catalog.ledger.now() - Duration.ofHours(2).toMillis());
-        TestCatalog.metadata(call(Operation.COMMIT_TABLE, old));
-        table.refresh();
-        table.manageSnapshots()
-                .setMaxRefAgeMs("aged", Duration.ofHours(1).toMillis())
-                .commit();
+        ageBranch("aged");
         Prepared expiry = Prepared.of(
                 table,
                 draft -> draft.expireSnapshots()
                         .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
                         .commit());
-        land(appendToBranch());
+        land(appendToBranch("aged"));
         catalog.advance(Duration.ofMinutes(3));
 
         commit(expiry);
@@ -81,15 +74,6 @@ class ExpiryLimitsTest extends OnOneTable {
         AtomicInteger rows = new AtomicInteger();
         RowKind.HIGHEST_RUN.forEach(catalog.ledger.rows(), tableId, (_, _) -> rows.incrementAndGet());
         assertThat(rows).as("rows for writers").hasValue(names);
-    }
-
-    private Prepared appendToBranch() {
-        return Prepared.of(
-                table,
-                draft -> draft.newFastAppend()
-                        .appendFile(file(table))
-                        .toBranch("aged")
-                        .commit());
     }
 
     private void expireAndSweepAfter(Duration time) {

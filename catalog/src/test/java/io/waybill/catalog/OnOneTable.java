@@ -54,6 +54,27 @@ abstract class OnOneTable {
         return commit;
     }
 
+    Prepared appendToBranch(String branch) {
+        return Prepared.of(
+                table,
+                draft -> draft.newFastAppend()
+                        .appendFile(Lake.file(table))
+                        .toBranch(branch)
+                        .commit());
+    }
+
+    /** Makes a branch that is already past its greatest age. */
+    void ageBranch(String branch) {
+        ObjectNode old = appendToBranch(branch).request();
+        snapshotIn(old)
+                .put("timestamp-ms", catalog.ledger.now() - Duration.ofHours(2).toMillis());
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, old));
+        table.refresh();
+        table.manageSnapshots()
+                .setMaxRefAgeMs(branch, Duration.ofHours(1).toMillis())
+                .commit();
+    }
+
     Reply call(Operation operation, Object body) {
         return call(operation, body, catalog.newKey(), null);
     }

@@ -62,17 +62,9 @@ class DiskGuardTest extends ForgetfulDisks {
 
     @Test
     void marksCountWhenAnotherLocationComesFirst() throws IOException {
-        cluster = new TestCluster(root, 1).startAll();
-        cluster.crash("n1");
-        copy(cluster.directory("n1"), root.resolve("old"));
-        cluster.startAll().write("n1", "acknowledged");
-        cluster.awaitMarkOf("n1");
-        cluster.crash("n1");
+        copyASoleVoterAndThenCommit();
         DiskFaults.rollBack(cluster.directory("n1"), root.resolve("old"));
-        TestCluster.MemoryMarks former = new TestCluster.MemoryMarks();
-        former.stored.putAll(cluster.marks.stored);
-        cluster.marks.stored.clear();
-        cluster.marks.further.add(former);
+        cluster.marks.moveToASecondLocation();
         RaftLedger node = cluster.start("n1");
         await().untilAsserted(() -> assertThat(node.status().problem()).contains("No voter's disk has"));
     }
@@ -107,12 +99,7 @@ class DiskGuardTest extends ForgetfulDisks {
 
     @Test
     void aClusterWhoseDisksAreAllOldRefusesToServe() throws IOException {
-        cluster = new TestCluster(root, 1).startAll();
-        cluster.crash("n1");
-        copy(cluster.directory("n1"), root.resolve("old"));
-        cluster.startAll().write("n1", "acknowledged");
-        cluster.awaitMarkOf("n1");
-        cluster.crash("n1");
+        copyASoleVoterAndThenCommit();
         delete(cluster.directory("n1"));
         copy(root.resolve("old"), cluster.directory("n1"));
         RaftLedger node = cluster.start("n1");
@@ -203,5 +190,14 @@ class DiskGuardTest extends ForgetfulDisks {
         cluster.crash(id);
         cluster.marks.stored.clear();
         DiskFaults.replace(raft, root.resolve("old"));
+    }
+
+    private void copyASoleVoterAndThenCommit() throws IOException {
+        cluster = new TestCluster(root, 1).startAll();
+        cluster.crash("n1");
+        copy(cluster.directory("n1"), root.resolve("old"));
+        cluster.startAll().write("n1", "acknowledged");
+        cluster.awaitMarkOf("n1");
+        cluster.crash("n1");
     }
 }

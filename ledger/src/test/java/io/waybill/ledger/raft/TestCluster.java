@@ -129,6 +129,15 @@ public final class TestCluster implements AutoCloseable {
                     .toList();
         }
 
+        /** As when an operator puts a new, empty location first. Returns the former one. */
+        MemoryMarks moveToASecondLocation() {
+            MemoryMarks former = new MemoryMarks();
+            former.stored.putAll(stored);
+            stored.clear();
+            further.add(former);
+            return former;
+        }
+
         private void requireUp() {
             if (down) {
                 throw new UncheckedIOException(new IOException("The mark store is down"));

@@ -215,10 +215,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
     void anUnclosedNoteCountsWhenAnotherLocationComesFirst() throws IOException {
         commitUnmarked(3);
         losePower();
-        TestCluster.MemoryMarks former = new TestCluster.MemoryMarks();
-        former.stored.putAll(cluster.marks.stored);
-        cluster.marks.stored.clear();
-        cluster.marks.further.add(former);
+        TestCluster.MemoryMarks former = cluster.marks.moveToASecondLocation();
         rollBackAndStart(List.of("n1", "n2"));
         assertAllWaitFor("n3");
 
