@@ -22,6 +22,19 @@ It runs only on S3. On a file system that ignores case, the partitions `p=A` and
 
 It lists nothing outside the table's location. At first it did, and [took the live files](outside-check-of-managed-tables.md) of another catalog's table with the same `write.data.path`.
 
+## Another table inside the location
+
+A table whose metadata lay elsewhere showed no sign, and lost its files. Eight cases in `OrphanFilesTest` failed, and two rules now keep them: a candidate lies only under
+hashes and this table's partitions, and the commit of any known table format stops the search. The price is that orphans stay under the hashes of older Iceberg releases, and under a renamed partition field.
+
+A file at just such a path as this table's writers use is still taken. These were weighed by reading:
+
+| Way | Why not |
+| --- | --- |
+| Read each candidate's footer | It has a schema and no table's identity, and tables that share a directory often share a schema |
+| Take only what a refused commit named | A job that dies sends no commit, and leaves the most |
+| Search only if the owner asks | Engines cannot delete here, so by default storage would grow without bound. Iceberg's own procedure takes these files too |
+
 ## Paused sinks
 
 | Rule | Why not |

@@ -87,6 +87,9 @@ class OrphanFilesTest {
                 "part=1/.staging/f.parquet",
                 "_f.parquet",
                 "notes.txt",
+                "orders/f.parquet",
+                "region=eu/f.parquet",
+                "0101/0110/1001/10110010/sales/orders/f.parquet",
                 "f.parquet#1.parquet"
             })
     void aHiddenOrForeignFileStays(String name) {
@@ -122,6 +125,16 @@ class OrphanFilesTest {
     }
 
     @Test
+    void aCopyOfMetadataThatAClientMadeForItsWorkersGoes() {
+        Table table = catalog.create("t", Map.of(Managed.PROPERTY, "true"));
+        sweepAfter(Duration.ZERO);
+        String copy = write(table.location() + "/metadata/copy-" + catalog.newKey() + ".metadata.json.gz");
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).doesNotContain(copy);
+    }
+
+    @Test
     void aFileFromBeforeTheTableWasManagedStays() {
         String earlier = catalog.touch();
         enrol();
@@ -143,9 +156,28 @@ class OrphanFilesTest {
         assertThat(catalog.files).contains(ofALostCommit).doesNotContain(orphan);
     }
 
-    @Test
-    void nothingGoesFromADirectoryInWhichAnotherCatalogCommits() {
-        write(enrol().location() + "/metadata/v2.metadata.json");
+    /** A limit: nothing tells another catalog's file at such a path from one that a failed job of this table left. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "part=1/", "0101/0110/1001/10110010/part=a%2Fb/", "0101/0110/1001/10110010-"})
+    void aFileThatIsLaidOutLikeTheTablesOwnGoesWhoeverWroteIt(String layout) {
+        String file = write(enrol().location() + "/" + layout + "f.parquet");
+        sweepAfter(Duration.ofDays(8));
+
+        assertThat(catalog.files).doesNotContain(file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "metadata/v2.metadata.json",
+                "metadata/v2.metadata.json.gz",
+                "_delta_log/00000000000000000001.json",
+                ".hoodie/1.commit",
+                "_spark_metadata/0",
+                "part=1/_SUCCESS"
+            })
+    void nothingGoesFromADirectoryInWhichAnotherTableCommits(String commit) {
+        write(enrol().location() + "/" + commit);
         String theirs = catalog.touch();
         sweepAfter(Duration.ofDays(8));
 

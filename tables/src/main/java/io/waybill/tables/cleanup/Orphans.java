@@ -1,5 +1,8 @@
 package io.waybill.tables.cleanup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -12,11 +15,14 @@ import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.TableState;
+import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.io.FileInfo;
@@ -37,9 +43,15 @@ public final class Orphans {
     private static final long LEAST_AGE_MILLIS = Duration.ofDays(1).toMillis();
     private static final long FOR_EVER_MILLIS = Duration.ofDays(365_000).toMillis();
 
-    /** The kinds of file that Iceberg's writers make, and the copies of metadata that Waybill's client hands to workers. */
-    private static final Pattern WRITERS_FILE =
-            Pattern.compile("(\\.(parquet|orc|avro|puffin|stats)|/copy-[-\\p{XDigit}]{36}\\.metadata\\.json\\.gz)$");
+    /** A copy of metadata that Waybill's client hands to workers. */
+    private static final Pattern COPY = Pattern.compile("/copy-[-\\p{XDigit}]{36}\\.metadata\\.json\\.gz$");
+    /** The kinds of file that a table's writers make. */
+    private static final Pattern WRITERS_FILE = Pattern.compile("\\.(parquet|orc|avro|puffin|stats)$|" + COPY);
+    /** What a commit writes in Iceberg, Delta Lake, Hudi, Spark's file sink and Hadoop's jobs. */
+    private static final Pattern COMMIT =
+            Pattern.compile("\\.metadata\\.json(\\.gz)?$|/(_delta_log|\\.hoodie|_spark_metadata)/|/_SUCCESS$");
+    /** A directory of Iceberg's layout for object stores. */
+    private static final Pattern HASHED = Pattern.compile("[01]{4}|[01]{8}");
     /** A path that is hidden by Hadoop's convention, or that some S3 clients would cut short. */
     private static final Pattern LEFT_ALONE = Pattern.compile("/[._]|[?#]");
 
@@ -49,6 +61,7 @@ public final class Orphans {
     private final Enrolment enrolment;
     private final long beganMillis;
     private final long sinceMillis;
+    private final Set<String> partitionPrefixes;
     /** The times at which a candidate may have been written. */
     private final RangeSet<Long> times = TreeRangeSet.create();
 
@@ -57,6 +70,10 @@ public final class Orphans {
         this.rows = rows;
         this.storage = storage;
         this.enrolment = enrolment;
+        this.partitionPrefixes = table.definition().metadata().specs().stream()
+                .flatMap(spec -> spec.fields().stream())
+                .map(field -> URLEncoder.encode(field.name(), UTF_8) + "=")
+                .collect(Collectors.toSet());
         this.beganMillis = rows.ledger().now();
         // The files of commits that a restore has lost may be all that is left of their rows.
         this.sinceMillis = Math.max(enrolment.sinceMillis(), rows.ledger().restoredAtMillis());
@@ -145,7 +162,8 @@ public final class Orphans {
     /** Another catalog's table or a view writes here too, and its files would all look like orphans. */
     private boolean isAnothersMetadata(FileInfo file) {
         return file.createdAtMillis() > sinceMillis
-                && file.location().endsWith(".metadata.json")
+                && COMMIT.matcher(file.location()).find()
+                && !COPY.matcher(file.location()).find()
                 && !MetadataFiles.isCatalogs(file.location(), table.id());
     }
 
@@ -155,6 +173,17 @@ public final class Orphans {
                 && WRITERS_FILE.matcher(file.location()).find()
                 && !LEFT_ALONE
                         .matcher(Locations.canonical(file.location()))
-                        .find(Locations.canonical(place).length());
+                        .find(Locations.canonical(place).length())
+                && hasOwnLayout(file.location(), place);
+    }
+
+    /** Any directory but a hash or one of this table's partitions may be another table's. */
+    private boolean hasOwnLayout(String file, String place) {
+        return Splitter.on('/')
+                .omitEmptyStrings()
+                .splitToStream(Locations.directoryOf(Locations.canonical(file))
+                        .substring(Locations.canonical(place).length()))
+                .allMatch(name -> HASHED.matcher(name).matches()
+                        || partitionPrefixes.contains(name.substring(0, name.indexOf('=') + 1)));
     }
 }
