@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the catalog takes from a principal whose grant allows only appends. */
@@ -366,6 +368,56 @@ class AppendOnlyTest extends OnOneTable {
 
     private void append(Table to) {
         to.newAppend().appendFile(newFile()).commit();
+    }
+
+    /** A sink would take the claim for its own last commit, and skip its commits up to that position. */
+    @ParameterizedTest
+    @CsvSource({
+        "flink.job-id=j flink.operator-id=o, flink.job-id=j flink.operator-id=o",
+        "flink.job-id=j flink.operator-id=o, flink.job-id=j",
+        "flink.job-id=j, flink.job-id=j flink.operator-id=o/p",
+        "flink.sink-id=s flink.operator-id=o, flink.sink-id=s",
+        "spark.sql.streaming.queryId=q, spark.sql.streaming.queryId=q spark.sql.streaming.epochId=99",
+        "kafka.connect.offsets.t.g=1, kafka.connect.offsets.t.g=99"
+    })
+    void anAppenderCannotClaimACheckpointOfAnotherPrincipalsStream(String owners, String claimed) {
+        assertThat(checkpoint("sink", owners).status()).isEqualTo(200);
+        table.newAppend().appendFile(newFile()).commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        assertThat(TestCatalog.text(checkpoint("other", claimed)))
+                .contains("ForbiddenException", "another principal's stream");
+        assertRefused(
+                Prepared.append(table, summaryOf(claimed), List.of(newFile())).request(), "another principal's stream");
+        assertThat(checkpoint("sink", claimed).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aStreamPassesToThePrincipalThatContinuesItWithTheGrantWrite() {
+        String stream = "flink.job-id=j flink.operator-id=o";
+        assertThat(checkpoint("sink", stream).status()).isEqualTo(200);
+        assertThat(checkpoint("heir", "flink.job-id=j2").status()).isEqualTo(200);
+
+        assertThat(checkpoint("heir", stream, Clearance.FULL).status()).isEqualTo(200);
+
+        assertThat(checkpoint("heir", stream).status()).isEqualTo(200);
+        assertThat(checkpoint("sink", stream).status()).isEqualTo(403);
+    }
+
+    private Reply checkpoint(String principal, String summary) {
+        return checkpoint(principal, summary, APPENDER);
+    }
+
+    private Reply checkpoint(String principal, String summary, Clearance clearance) {
+        Caller caller = catalog.caller(principal, catalog.newKey(), null)
+                .as(Principal.named(principal))
+                .with(clearance);
+        ObjectNode body = appendOf(newFile()).putPOJO("summary", summaryOf(summary));
+        return catalog.owner.handle(catalog.request(Operation.APPEND, NAME.name(), body.toString(), caller));
+    }
+
+    private static Map<String, String> summaryOf(String pairs) {
+        return Splitter.on(' ').withKeyValueSeparator('=').split(pairs);
     }
 
     private void setStatistics(Table of) {

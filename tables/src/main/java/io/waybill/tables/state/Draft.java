@@ -205,6 +205,10 @@ public final class Draft {
         principal = committer;
     }
 
+    public String committer() {
+        return principal;
+    }
+
     public boolean isRebased() {
         return rebased;
     }

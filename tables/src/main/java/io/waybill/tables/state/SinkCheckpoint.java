@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param position how far the stream had come
  * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the row was written before lines were kept
  * @param hasUpserted whether the stream has ever committed delete files
+ * @param principal the name of whoever committed it, or empty if that is not known
  */
 public record SinkCheckpoint(
         String stream,
@@ -27,7 +28,8 @@ public record SinkCheckpoint(
         String position,
         String branch,
         long line,
-        boolean hasUpserted) {
+        boolean hasUpserted,
+        String principal) {
     public static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
 
     /** Each stream's last commit to each branch. */
@@ -104,12 +106,18 @@ public record SinkCheckpoint(
                 in.text(),
                 in.hasMore() ? in.text() : SnapshotRef.MAIN_BRANCH,
                 in.hasMore() ? in.number() : 0,
-                in.hasMore() && in.flag());
+                in.hasMore() && in.flag(),
+                in.hasMore() ? in.text() : "");
     }
 
     private byte[] row() {
         Packer out = new Packer().number(serial).fixed(snapshotId).number(atMillis);
-        return out.text(position).text(branch).number(line).flag(hasUpserted).pack();
+        return out.text(position)
+                .text(branch)
+                .number(line)
+                .flag(hasUpserted)
+                .text(principal)
+                .pack();
     }
 
     private static Packer key(Lineage table, String stream) {

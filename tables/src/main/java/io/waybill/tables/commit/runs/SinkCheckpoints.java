@@ -98,6 +98,24 @@ public final class SinkCheckpoints {
                 .orElse(null);
     }
 
+    /** The last commits of the streams that would take a snapshot with this summary for their own. */
+    public static Stream<SinkCheckpoint> claimedBy(Map<String, String> summary, Lineage table) {
+        return positions(summary).keySet().stream()
+                .flatMap(stream -> alike(stream, table))
+                .flatMap(stream -> Stream.ofNullable(SinkCheckpoint.last(table, stream)));
+    }
+
+    /** To Flink, a job without an operator matches each of that job's operators. */
+    private static Stream<String> alike(String stream, Lineage table) {
+        String job = stream.substring(0, stream.indexOf('/') + 1);
+        if (!job.startsWith("flink")) {
+            return Stream.of(stream);
+        }
+        return stream.equals(job)
+                ? SinkCheckpoint.all(table).stream().map(SinkCheckpoint::stream).filter(it -> it.startsWith(job))
+                : Stream.of(stream, job);
+    }
+
     /** Whether one of the summary's streams has committed since the snapshot with this serial. */
     public static boolean movedSince(Lineage table, Map<String, String> summary, long serial) {
         return positions(summary).keySet().stream()
@@ -131,12 +149,21 @@ public final class SinkCheckpoints {
     /** Notes the checkpoints of a snapshot that the table has. */
     static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
         positions(summary).forEach((stream, position) -> {
-            Ancestry.Place place = requireNonNull(table.landed(snapshotId)).place();
+            Lineage.Landed landed = requireNonNull(table.landed(snapshotId));
+            Ancestry.Place place = landed.place();
             SinkCheckpoint last = SinkCheckpoint.last(table, stream);
             boolean hasUpserted = summary.containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP)
                     || (last != null && last.hasUpserted());
             new SinkCheckpoint(
-                            stream, place.serial(), snapshotId, atMillis, position, branch, place.line(), hasUpserted)
+                            stream,
+                            place.serial(),
+                            snapshotId,
+                            atMillis,
+                            position,
+                            branch,
+                            place.line(),
+                            hasUpserted,
+                            landed.principal())
                     .record(table);
         });
     }
