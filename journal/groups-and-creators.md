@@ -37,4 +37,4 @@ The summary is the writer's word, and the catalog lets a snapshot that says `app
 So `KeptFiles` decodes the merged and the dropped manifests and compares each entry. That happens before the table's lock, and only when a manifest is dropped.
 Spark, Trino and PyIceberg pass it with a merge at every commit.
 
-An appender still writes its own summaries. It can claim another Flink job's checkpoint there, as any writer can on any catalog.
+An appender still writes its own summaries. It could claim another job's checkpoint there, [which is now refused](what-an-appender-can-harm.md).

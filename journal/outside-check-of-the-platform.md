@@ -59,7 +59,7 @@ The wrong guesses were that a summary could forge a `drop-table` event, and that
 
 ## What is left
 
-- An appender can claim a streaming job's checkpoint, or add a file that is not Parquet. It may also name a live delete file as data on another branch, which Spark's expiry might delete. None of these was run; security.md states them.
+- An appender could claim a streaming job's checkpoint, [which is now refused](what-an-appender-can-harm.md). It can add a file that is not Parquet. It may also name a live delete file as data on another branch, which Spark's expiry might delete. None of these was run; security.md states them.
 - On MinIO, an appender's file named `data` hid that directory from listings. The files stayed readable.
 - Cursors and `transaction` tell a reader that other changes exist.
 - Not tried: a provider's groups, the 24 hours' end, 1,024 followers, Java's follower, and DuckDB or ClickHouse as appenders.

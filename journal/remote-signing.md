@@ -38,4 +38,4 @@ should still fail differently from one of a file that exists, which tells a writ
 ## Appenders
 
 Amazon has a policy condition for `If-None-Match`, but stock clients do not send that header, so vended keys must allow overwriting. A signer can add it, and so
-an appender can only create files.
+an appender can only create files. Appenders now [get signatures in both modes](what-an-appender-can-harm.md).

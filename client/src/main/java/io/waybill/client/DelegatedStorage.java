@@ -99,7 +99,8 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
         all.keySet().removeIf(DelegatedStorage::isKey);
         all.putAll(config);
         String nodes = sender.nodes().seeds().stream().map(URI::toString).collect(Collectors.joining(","));
-        if (config.containsKey(REFRESH_ENDPOINT)) {
+        // Keys that come beside a signer only read.
+        if (config.containsKey(REFRESH_ENDPOINT) && !config.containsKey(RemoteSigning.ENDPOINT)) {
             Map.copyOf(all).forEach((name, value) -> all.put(PROVIDER + "." + name, value));
             all.keySet().removeIf(DelegatedStorage::isKey);
             // It is named in text, so that applications without Amazon's SDK never load it.

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -81,15 +82,16 @@ final class CredentialsConfig {
     /** Null if engines bring their own keys. */
     @Nullable
     Mechanism mechanism(Consumer<String> deleteFile, URI self, InstantSource clock) {
+        Supplier<Signing> signing = () -> new Signing(
+                new EngineSigner(config.storage(), config.client().get("s3.endpoint")), deleteFile, terms, self, clock);
         return switch (mode) {
-            case "sts" -> new Vending(new Sts(config.storage(), stsEndpoint), terms, clock);
-            case "signing" ->
-                new Signing(
-                        new EngineSigner(config.storage(), config.client().get("s3.endpoint")),
-                        deleteFile,
+            case "sts" ->
+                new Vending(
+                        new Sts(config.storage(), stsEndpoint),
+                        config.flag(Option.APPENDERS_KEYS_WRITE) ? null : signing.get(),
                         terms,
-                        self,
                         clock);
+            case "signing" -> signing.get();
             default -> null;
         };
     }

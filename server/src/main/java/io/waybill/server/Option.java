@@ -83,6 +83,11 @@ enum Option {
     CREDENTIALS_ROLE("credentials.role", ""),
     CREDENTIALS_KMS_KEY("credentials.kms-key", ""),
     CREDENTIALS_LIFETIME("credentials.lifetime", "1h"),
+    /**
+     * Lets engines that cannot have requests signed, such as Trino, write under the grant {@code append}. It is off because
+     * keys that create files can also overwrite them. Turn it on if appenders are trusted not to. See journal/what-an-appender-can-harm.md.
+     */
+    APPENDERS_KEYS_WRITE("credentials.appenders-keys-write", "false"),
     STS_ENDPOINT("credentials.sts-endpoint", ""),
     AUDIT_DIR("audit.dir", ""),
     AUDIT_SIZE("audit.size", "10GB"),

@@ -124,6 +124,35 @@ abstract class DelegationScenario {
     }
 
     @Test
+    void anAppenderCannotReplaceAFileWholeOrInParts() throws IOException {
+        String old = fileIn(catalog.createTable(name("t"), SCHEMA));
+        site.grant(team, "append", team);
+        Map<String, String> properties = Map.of(
+                "uri",
+                site.site().stockUri().toString(),
+                "credential",
+                credential,
+                "s3.multipart.part-size-bytes",
+                "5242880");
+
+        try (WaybillCatalog appender = WaybillCatalog.builder().build("parts", properties)) {
+            FileIO io = appender.loadTable(name("t")).io();
+            writeInParts(io, old + "-new");
+
+            assertThat(io.newInputFile(old + "-new").getLength()).isEqualTo(11 << 20);
+            assertThatThrownBy(() -> write(io, old)).hasMessageContaining("412");
+            assertThatThrownBy(() -> writeInParts(io, old)).hasMessageContaining("412");
+            assertThat(read(io, old)).isEqualTo("rows");
+        }
+    }
+
+    private static void writeInParts(FileIO io, String file) throws IOException {
+        try (OutputStream out = io.newOutputFile(file).createOrOverwrite()) {
+            out.write(new byte[11 << 20]);
+        }
+    }
+
+    @Test
     void oddNamesStayText() {
         for (String odd : List.of("*", "a?b", "${aws:username}", "a\"],\"b", "a b+c%20", "größe/表")) {
             Table table = catalog.createTable(name(odd), SCHEMA);

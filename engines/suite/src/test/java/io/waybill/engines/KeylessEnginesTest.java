@@ -2,6 +2,7 @@ package io.waybill.engines;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.linesOf;
 
 import com.google.common.base.Ascii;
 import io.waybill.cli.Await;
@@ -10,12 +11,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.iceberg.aws.s3.S3FileIO;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Real engines with vended credentials. Each writes its own namespace, and reads a table that another principal wrote. */
@@ -41,7 +44,8 @@ class KeylessEnginesTest {
     @EnumSource
     void sparkWritesReadsAndRenewsItsKeys(Client client) throws IOException {
         String team = "spark_" + Ascii.toLowerCase(client.name());
-        try (Engine spark = Engine.spark(site.site(), client, Map.of("credential", readerOfShared(team)))) {
+        try (Engine spark = Engine.spark(
+                site.site(), client, Map.of("credential", readerOfShared(team), "cache-enabled", "false"))) {
             site.sts().withExpiredKeys(() -> spark.run("CREATE TABLE " + team + ".t AS SELECT * FROM shared.cargo"));
             spark.run("INSERT INTO " + team + ".t VALUES (4)");
             spark.run("DELETE FROM " + team + ".t WHERE id = 1");
@@ -52,7 +56,7 @@ class KeylessEnginesTest {
                     .isEqualTo("1");
             assertThatThrownBy(() -> spark.run("INSERT INTO shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
-            assertOnlyAppends(spark, team, team + ".t");
+            assertOnlyAppends(site, spark, team, team + ".t");
         }
     }
 
@@ -63,7 +67,7 @@ class KeylessEnginesTest {
         String table = "waybill." + team + ".t";
         try (Engine flink = Engine.flink(site.site(), client, Map.of("credential", site.team(team)))) {
             flink.run("CREATE TABLE " + table + " (engine STRING, id BIGINT) WITH ('write.format.default' = 'avro')");
-            makeAppender(team);
+            makeAppender(site, team);
 
             new FlinkJob(table, 300, 100, checkpoints).start(flink).join();
 
@@ -74,7 +78,7 @@ class KeylessEnginesTest {
 
     @Test
     void trinoWritesReadsAndRenewsItsKeys() throws IOException {
-        try (Engine trino = trino(readerOfShared("trino"))) {
+        try (Engine trino = trino(site, readerOfShared("trino"))) {
             site.sts()
                     .withExpiredKeys(
                             () -> trino.run("CREATE TABLE waybill.trino.t AS SELECT * FROM waybill.shared.cargo"));
@@ -89,7 +93,22 @@ class KeylessEnginesTest {
             assertThatThrownBy(() -> trino.run("INSERT INTO waybill.shared.cargo VALUES (4)"))
                     .hasMessageContaining("Access Denied");
             WindowedTablesTest.assertThatHistorySurvivesOrphanFileRemoval(trino, site.admin(), "trino");
-            assertOnlyAppends(trino, "trino", "waybill.trino.t");
+
+            // It never asks for a signature, and an appender's keys only read.
+            makeAppender(site, "trino");
+            assertThatThrownBy(() -> trino.run("INSERT INTO waybill.trino.t VALUES (10)"))
+                    .hasMessageContaining("Access Denied");
+            assertThat(trino.value("SELECT sum(id) FROM waybill.trino.t")).isEqualTo("9");
+        }
+    }
+
+    @Test
+    void trinoAppendsAsAnAppenderWhereItsKeysWrite() throws IOException {
+        try (KeylessSite trusting = KeylessSite.start("sts", Map.of("credentials.appenders-keys-write", "true"));
+                Engine trino = trino(trusting, trusting.team("trino"))) {
+            trino.run("CREATE TABLE waybill.trino.t (id) AS VALUES 2, 7");
+
+            assertOnlyAppends(trusting, trino, "trino", "waybill.trino.t");
         }
     }
 
@@ -107,12 +126,20 @@ class KeylessEnginesTest {
                     """.formatted(team))).isEqualTo("6");
             assertThatThrownBy(() -> python.run("catalog.load_table('shared.cargo').append(rows)"))
                     .hasMessageContaining("ACCESS_DENIED");
+        }
+    }
 
-            makeAppender(team);
+    @ParameterizedTest
+    @EnumSource
+    void pythonAppendsAsAnAppenderBySignatures(Client client) throws IOException {
+        String team = "appender_" + Ascii.toLowerCase(client.name());
+        try (Engine python = SigningEnginesTest.python(site, client, team)) {
+            python.run("catalog.create_table('" + team + ".t', rows.schema).append(rows)");
+            makeAppender(site, team);
             python.run("table = catalog.load_table('" + team + ".t'); table.append(rows); table.append(rows)");
             assertThatThrownBy(() -> python.run("table.overwrite(rows)")).hasMessageContaining(ONLY_APPENDS);
             assertThat(python.value("print(table.refresh().scan().to_arrow().num_rows)"))
-                    .isEqualTo("12");
+                    .isEqualTo("9");
         }
     }
 
@@ -130,8 +157,8 @@ class KeylessEnginesTest {
         }
     }
 
-    private static void assertOnlyAppends(Engine sql, String team, String table) {
-        makeAppender(team);
+    private static void assertOnlyAppends(KeylessSite site, Engine sql, String team, String table) {
+        makeAppender(site, team);
         sql.run("INSERT INTO " + table + " VALUES (10)");
         sql.run("INSERT INTO " + table + " VALUES (20)");
         assertThatThrownBy(() -> sql.run("DELETE FROM " + table + " WHERE id = 2"))
@@ -140,7 +167,7 @@ class KeylessEnginesTest {
     }
 
     /** From now on each of its appends merges manifests, which the catalog must find unchanged. */
-    private static void makeAppender(String team) {
+    private static void makeAppender(KeylessSite site, String team) {
         Map<String, String> merging =
                 Map.of("commit.manifest-merge.enabled", "true", "commit.manifest.min-count-to-merge", "2");
         site.admin()
@@ -171,9 +198,34 @@ class KeylessEnginesTest {
         }
     }
 
+    /** A limit: otherwise Spark sends a plain drop and deletes by itself, which leaves all of a managed table's files. */
+    @ParameterizedTest
+    @CsvSource({"STOCK, false", "STOCK, true", "WAYBILL, true"})
+    void sparksPurgeReachesTheCatalogOnlyIfSparkIsSetToSendIt(Client client, boolean sends) throws IOException {
+        String team = "purged_" + Ascii.toLowerCase(client.name()) + "_" + sends;
+        String table = team + ".t";
+        Map<String, String> settings = Map.of("credential", managedTeam(table), "rest-catalog-purge", "" + sends);
+        try (Engine spark = Engine.spark(site.site(), client, settings)) {
+            spark.run("CREATE TABLE " + table + " AS SELECT 1 AS id");
+            String file = spark.value("SELECT file_path FROM " + table + ".files");
+
+            spark.run("DROP TABLE " + table + " PURGE");
+
+            assertExists(file);
+            assertThat(auditLog().filter(line -> line.contains("DROP_TABLE") && line.contains(team)))
+                    .singleElement()
+                    .matches(drop -> drop.contains("\"purge\":true") == sends);
+        }
+    }
+
+    private static Stream<String> auditLog() {
+        return site.cluster().nodes().stream()
+                .flatMap(node -> linesOf(node.data().resolve("audit/audit-0.jsonl")).stream());
+    }
+
     @Test
     void trinoWorksOnAManagedTableThoughItsDeletionsAreDenied() throws IOException {
-        try (Engine trino = trino(managedTeam("managed.t"))) {
+        try (Engine trino = trino(site, managedTeam("managed.t"))) {
             trino.run("CREATE TABLE waybill.managed.t AS SELECT 1 AS id");
             String erased = trino.value("SELECT \"$path\" FROM waybill.managed.t");
             trino.run("INSERT INTO waybill.managed.t VALUES (2), (4)");
@@ -235,7 +287,7 @@ class KeylessEnginesTest {
         return python;
     }
 
-    private static Engine trino(String credential) throws IOException {
+    private static Engine trino(KeylessSite site, String credential) throws IOException {
         return Engine.trino(
                 site.site(),
                 Map.of(

@@ -15,6 +15,10 @@ import java.util.UUID;
 /** A secured cluster on MinIO that delegates access to storage. The only keys that its clients are given open nothing. */
 record KeylessSite(LocalCluster cluster, Minio minio, StsProxy sts, NodeClient admin) implements AutoCloseable {
     static KeylessSite start(String mode) throws IOException {
+        return start(mode, Map.of());
+    }
+
+    static KeylessSite start(String mode, Map<String, String> settings) throws IOException {
         String secret = UUID.randomUUID().toString();
         Minio minio = Minio.start(Checkout.workDirectory("minio"));
         StsProxy sts = new StsProxy(minio.uri());
@@ -31,6 +35,7 @@ record KeylessSite(LocalCluster cluster, Minio minio, StsProxy sts, NodeClient a
                 .config("credentials.lifetime", "15m")
                 .config("credentials.sts-endpoint", sts.uri());
         minio.clientProperties().forEach((key, value) -> plan.config("storage." + key, value));
+        settings.forEach(plan::config);
         LocalCluster cluster = plan.start();
         NodeClient anonymous = new NodeClient(cluster.uris(), Duration.ofMinutes(1));
         NodeClient admin = anonymous.withToken(anonymous.logIn("admin:" + secret));

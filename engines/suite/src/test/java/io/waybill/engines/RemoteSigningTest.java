@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import io.waybill.cli.LocalService;
-import io.waybill.client.WaybillCatalog;
-import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -17,7 +14,6 @@ import java.util.Map;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.io.DelegateFileIO;
-import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.util.SerializationUtil;
 import org.junit.jupiter.api.Test;
 
@@ -52,29 +48,6 @@ class RemoteSigningTest extends DelegationScenario {
             }
             site.admin().delete("/v1/admin/groups/" + team + "/members/" + team);
             assertThatThrownBy(() -> read(worker, file)).isInstanceOf(ForbiddenException.class);
-        }
-    }
-
-    @Test
-    void anAppenderCannotReplaceAFileWholeOrInParts() throws IOException {
-        String old = fileIn(catalog.createTable(name("t"), SCHEMA));
-        site.grant(team, "append", team);
-        Map<String, String> properties = Map.of(
-                "uri",
-                site.site().stockUri().toString(),
-                "credential",
-                credential,
-                "s3.multipart.part-size-bytes",
-                "5242880");
-
-        try (WaybillCatalog appender = WaybillCatalog.builder().build("parts", properties)) {
-            FileIO io = appender.loadTable(name("t")).io();
-            writeInParts(io, old + "-new");
-
-            assertThat(io.newInputFile(old + "-new").getLength()).isEqualTo(11 << 20);
-            assertThatThrownBy(() -> write(io, old)).hasMessageContaining("412");
-            assertThatThrownBy(() -> writeInParts(io, old)).hasMessageContaining("412");
-            assertThat(read(io, old)).isEqualTo("rows");
         }
     }
 
@@ -163,11 +136,5 @@ class RemoteSigningTest extends DelegationScenario {
 
     private static String pathOf(String location) {
         return location.substring("s3:/".length());
-    }
-
-    private static void writeInParts(FileIO io, String file) throws IOException {
-        try (OutputStream out = io.newOutputFile(file).createOrOverwrite()) {
-            out.write(new byte[11 << 20]);
-        }
     }
 }

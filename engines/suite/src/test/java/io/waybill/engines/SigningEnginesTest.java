@@ -53,7 +53,7 @@ class SigningEnginesTest {
     @EnumSource
     void pythonUsesTwoTablesInTurn(Client client) throws IOException {
         String team = "python_" + Ascii.toLowerCase(client.name());
-        try (Engine python = python(client, team)) {
+        try (Engine python = python(site, client, team)) {
             assertThat(python.value("""
                     with catalog.create_table_transaction("%1$s.a", rows.schema) as staged:
                         staged.append(rows)
@@ -71,7 +71,7 @@ class SigningEnginesTest {
 
     @Test
     void tablesThatPythonLoadsTogetherEachGetTheirOwnAccess() throws IOException {
-        try (Engine python = python(Client.WAYBILL, "together")) {
+        try (Engine python = python(site, Client.WAYBILL, "together")) {
             assertThat(python.value("""
                     names = ["together.a", "together.b"]
                     for name in names:
@@ -84,7 +84,7 @@ class SigningEnginesTest {
     @Test
     void waybillsPythonClientOutlivesTheLeader() throws IOException {
         LocalService leader = site.cluster().nodes().getFirst();
-        try (Engine python = python(Client.WAYBILL, "outliving")) {
+        try (Engine python = python(site, Client.WAYBILL, "outliving")) {
             python.run("table = catalog.create_table('outliving.t', rows.schema); table.append(rows)");
             site.grant("outliving", "append", "outliving");
             site.admin().post("/v1/admin/leader", Map.of("id", leader.id()));
@@ -113,7 +113,7 @@ class SigningEnginesTest {
         }
     }
 
-    private static Engine python(Client client, String team) throws IOException {
+    static Engine python(KeylessSite site, Client client, String team) throws IOException {
         Engine python = Engine.python(site.site(), client, Map.of("credential", site.team(team)), "--with-s3fs");
         python.run("import pyarrow as pa; rows = pa.table({'id': [1, 2, 3]})");
         if (client == Client.STOCK) {

@@ -38,6 +38,19 @@ class VendedCredentialsTest extends DelegationScenario {
     }
 
     @Test
+    void noRequestIsSignedForAPrincipalThatHasStoppedBeingAnAppender() {
+        String file = fileIn(catalog.createTable(name("t"), SCHEMA));
+        site.grant(team, "append", team);
+        FileIO signed = catalog.loadTable(name("t")).io();
+        assertThat(read(signed, file)).isEqualTo("rows");
+
+        site.grant(team, "read", team);
+
+        assertThatThrownBy(() -> read(signed, file)).hasMessageContaining("signed only under the grant 'append'");
+        assertThat(read(catalog.loadTable(name("t")).io(), file)).isEqualTo("rows");
+    }
+
+    @Test
     void aWorkersCopyRenewsItsKeysAfterTheLeaderIsKilledUntilItsGrantIsRevoked() throws IOException {
         String file = fileIn(admin.createTable(name("t"), SCHEMA));
         LocalService leader = site.cluster().nodes().getFirst();

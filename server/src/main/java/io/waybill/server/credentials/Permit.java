@@ -29,6 +29,10 @@ record Permit(
         return privilege != Privilege.READ;
     }
 
+    Permit readOnly() {
+        return new Permit(principal, Privilege.READ, table, directories, staged);
+    }
+
     /** The directories below which an action is allowed. */
     List<String> where(Action action) {
         return switch (action) {

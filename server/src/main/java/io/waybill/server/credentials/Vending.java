@@ -5,11 +5,16 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Strings;
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.catalog.Reply;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Permit.Action;
+import io.waybill.server.http.Call;
 import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.Sts;
+import io.waybill.tables.Refusal;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,6 +34,8 @@ import org.slf4j.LoggerFactory;
  * Vends temporary keys from STS. They are cached by their whole {@link Permit}, so none reaches a second principal, and
  * live only in the memory of the node that got them. Keys are given out for the first half of their life, and those in
  * use are replaced in the background before that ends.
+ *
+ * <p>S3 has one permission to create and to overwrite. So an appender's keys only read, and its writes are signed one by one.
  */
 public final class Vending extends Mechanism {
     private static final Logger LOG = LoggerFactory.getLogger(Vending.class);
@@ -36,6 +44,7 @@ public final class Vending extends Mechanism {
     private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(1);
 
     private final Sts sts;
+    private final @Nullable Signing forAppenders;
     private final Terms terms;
     private final InstantSource clock;
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
@@ -72,8 +81,10 @@ public final class Vending extends Mechanism {
         }
     }
 
-    public Vending(Sts sts, Terms terms, InstantSource clock) {
+    /** @param forAppenders null to give appenders keys that write */
+    public Vending(Sts sts, @Nullable Signing forAppenders, Terms terms, InstantSource clock) {
         this.sts = sts;
+        this.forAppenders = forAppenders;
         this.terms = terms;
         this.clock = clock;
         this.cache = Caffeine.newBuilder()
@@ -96,6 +107,21 @@ public final class Vending extends Mechanism {
     @Override
     CompletableFuture<Handout> handOut(Permit permit) {
         return cache.get(permit, _ -> new Slot()).get(permit);
+    }
+
+    /** Nobody else gets a signature, since that is the nodes' own and no role limits it. */
+    @Override
+    Map<String, BiFunction<Call, Permit, Reply>> posts() {
+        return forAppenders == null
+                ? Map.of()
+                : Maps.transformValues(forAppenders.posts(), handler -> (call, permit) -> {
+                    if (permit.privilege() != Privilege.APPEND) {
+                        throw new Refusal(
+                                Problem.FORBIDDEN,
+                                "Requests are signed only under the grant 'append'. Load the table again for keys");
+                    }
+                    return handler.apply(call, permit);
+                });
     }
 
     @Override
@@ -123,10 +149,12 @@ public final class Vending extends Mechanism {
         Namespace namespace = permit.table().namespace();
         String role = terms.roles().of(namespace);
         List<String> kmsKeys = terms.usableKeys(namespace);
-        String policy = SessionPolicy.of(permit, role == null ? "aws" : partitionOf(role), kmsKeys);
+        Signing signing = permit.privilege() == Privilege.APPEND ? forAppenders : null;
+        String policy = SessionPolicy.of(
+                signing == null ? permit : permit.readOnly(), role == null ? "aws" : partitionOf(role), kmsKeys);
         Sts.Keys keys = sts.assumeRole(role, permit.principal().name(), policy, terms.lifetime());
         Map<String, String> config = new HashMap<>(referral(permit));
-        config.putAll(permit.clientConfig());
+        config.putAll(signing == null ? permit.clientConfig() : signing.referral(permit));
         config.put("s3.access-key-id", keys.id());
         config.put("s3.secret-access-key", keys.secret());
         config.put("s3.session-token", keys.token());

@@ -70,6 +70,7 @@ class VendingTest {
                                 "s3.secret-access-key",
                                 "b"),
                         endpoint),
+                null,
                 new Terms(
                         Duration.ofHours(1),
                         new NamespaceSetting(Map.of(List.of(), ROLE, List.of("pay"), OWN_ROLE)),
