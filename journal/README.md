@@ -64,6 +64,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Expiry that nothing holds up](expiry.md)
 - [An expiry in a stock transaction](expiry-in-a-transaction.md)
 - [The window, second build](window.md)
+- [A placeholder for the history that a window hides](placeholder-snapshot.md)
 - [Deleting files a day late](deleting-files.md)
 - [A purge deletes only where nobody else has been](purging-unshared-directories.md)
 - [Which directory a new table may take](allotting-directories.md)
@@ -110,6 +111,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Access fails closed](access-in-doubt.md)
 - [Groups, creators and appends only](groups-and-creators.md)
 - [Vended credentials](vended-credentials.md)
+- [What an appender can harm](what-an-appender-can-harm.md)
 - [Remote signing](remote-signing.md)
 - [Certificates reload after a handshake with themselves](certificate-reload.md)
 

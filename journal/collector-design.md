@@ -267,6 +267,8 @@ We did not make purges and garbage rows into looks, so **the collector did not r
 - A look takes 200,000 files at most and reads all kept rows again, which is some 90 times for a day of a hot table. That was not run with millions of snapshots.
 - Its memory is bounded by counts (8 looks, 256 open files) and not reserved, and one snapshot's difference is held whole.
 - An engine with keys of its own that deletes the lists of snapshots which are not yet due ends every look until they are. If it does so hourly, nothing is collected, and the alert fires.
-- Spark's `DROP TABLE ... PURGE` sends a plain drop and deletes by itself, so it strands a managed table's files.
+- Spark's `DROP TABLE ... PURGE` sends a plain drop and deletes by itself, so it strands a managed table's files. Iceberg 1.12 has the Spark option `rest-catalog-purge`, with which
+  real Spark sends the purge through both clients. Spark reads it before it has the catalog's settings, so a node cannot set it. To purge at every drop would destroy a table that was dropped
+  in order to be registered elsewhere. To show `gc.enabled=false` would make the statement fail, but every engine's expiry too. So the files stay, and the manual names the option.
 - A table that was unregistered and registered again counts as shared for good.
 - A slow look can remember a difference for a snapshot that another has just collected. That row stays until the table goes.
