@@ -65,6 +65,10 @@ final class FakeNode implements Messenger, AutoCloseable {
     private volatile boolean silent;
     volatile Function<Request, Reply> catalog;
     volatile boolean hasLeader = true;
+    /** Each read from the ledger then succeeds only once it has been given up for the next. */
+    volatile boolean behind;
+
+    private volatile CompletableFuture<Void> lastSync = new CompletableFuture<>();
 
     private final Map<String, FakeNode> members;
     private final Map<Kind, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
@@ -82,7 +86,7 @@ final class FakeNode implements Messenger, AutoCloseable {
         liveness = new Liveness(
                 id,
                 () -> Set.copyOf(members.keySet()),
-                () -> hasLeader ? CompletableFuture.completedFuture(null) : new CompletableFuture<>(),
+                this::sync,
                 this);
         router = new Router(
                 liveness,
@@ -112,6 +116,15 @@ final class FakeNode implements Messenger, AutoCloseable {
         uri = URI.create("http://127.0.0.1:" + port);
         liveness.start();
         members.put(id, this);
+    }
+
+    private CompletableFuture<Void> sync() {
+        if (!hasLeader) {
+            return new CompletableFuture<>();
+        }
+        lastSync.complete(null);
+        lastSync = behind ? new CompletableFuture<>() : CompletableFuture.completedFuture(null);
+        return lastSync;
     }
 
     private Reply serve(Request request) {

@@ -277,6 +277,48 @@ class RoutingTest {
     }
 
     @Test
+    void aNodeThatAloneIsBehindLosesItsRequests() throws InterruptedException {
+        assertDrivenAgain(node -> node.behind = true);
+        assertThat(b.liveness.isServing()).isFalse();
+    }
+
+    @Test
+    void whenMostNodesAreBehindAllOwnTablesAndAreReady() {
+        b.behind = true;
+        awaitOwners("a", "c");
+
+        c.behind = true;
+
+        awaitOwners("a", "b", "c");
+        await().during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(40))
+                .until(() -> a.liveness.live().equals(ALL) && b.liveness.isServing() && c.liveness.isServing());
+    }
+
+    @Test
+    void oneOfTwoSurvivorsThatIsBehindOwnsTables() {
+        b.behind = true;
+        awaitOwners("a", "c");
+
+        c.freeze();
+
+        awaitOwners("a", "b");
+    }
+
+    @Test
+    void nodesWhoseReadsStopLoseTheirTablesHoweverManyTheyAre() {
+        b.behind = true;
+        awaitOwners("a", "c");
+        c.behind = true;
+        awaitOwners("a", "b", "c");
+
+        b.hasLeader = false;
+        c.hasLeader = false;
+
+        awaitOwners("a");
+    }
+
+    @Test
     void onlyALargeReplyTakesTheLaneForLargeMessagesAndAllOfItDoes() {
         a.get(TABLE);
         assertThat(a.forwardedAs).containsExactly(Kind.REQUEST);
@@ -315,6 +357,11 @@ class RoutingTest {
         assertThat(fresh.join().headers().firstValue("Retry-After")).isPresent();
         assertThat(servedBy(replay.join())).isEqualTo("b");
         assertThat(b.served).hasSize(1);
+    }
+
+    private void awaitOwners(String... ids) {
+        await().atMost(Duration.ofSeconds(30))
+                .until(() -> a.liveness.live().equals(Set.of(ids)) && b.liveness.live().equals(Set.of(ids)));
     }
 
     private void assertDrivenAgain(Consumer<FakeNode> fault) throws InterruptedException {

@@ -1,6 +1,8 @@
 package io.waybill.server.routing;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
@@ -18,6 +20,8 @@ final class FailureDetector {
         SERVING,
         /** It can read from the ledger, but has not reached storage just now. */
         WITHOUT_STORAGE,
+        /** Its reads from the ledger succeed, but only after a probe's patience has run out. */
+        BEHIND,
         /** It runs, but has no leader or has not caught up. */
         WAITING,
         /** It is dead, frozen, cut off or stopping. */
@@ -26,29 +30,44 @@ final class FailureDetector {
         boolean serves() {
             return this == SERVING || this == WITHOUT_STORAGE;
         }
+
+        /** Whether it should be given requests. */
+        boolean isFit(boolean lagIsShared) {
+            return serves() || (this == BEHIND && lagIsShared);
+        }
     }
 
     private final Supplier<CompletableFuture<State>> probe;
     private final State whenSilent;
+    private final State whenLate;
+    private final AtomicInteger ticksSinceLateAnswer = new AtomicInteger(LAG_PATIENCE);
     private CompletableFuture<State> pending;
     private State state;
     private int silentTicks;
     private int laggingTicks = LAG_PATIENCE;
 
-    FailureDetector(Supplier<CompletableFuture<State>> probe, State whenSilent) {
+    /** @param whenLate the state of a node that keeps answering probes after they were given up */
+    FailureDetector(Supplier<CompletableFuture<State>> probe, State whenSilent, State whenLate) {
         this.probe = probe;
         this.whenSilent = whenSilent;
+        this.whenLate = whenLate;
         this.state = whenSilent;
         this.pending = probe.get();
     }
 
     /** Returns the node's state. */
     State tick() {
+        int sinceLateAnswer = ticksSinceLateAnswer.updateAndGet(ticks -> Math.min(ticks + 1, LAG_PATIENCE));
         if (!pending.isDone() && ++silentTicks < PATIENCE) {
             return state;
         }
-        pending.cancel(false);
-        state = pending.isCompletedExceptionally() ? whenSilent : pending.join();
+        if (pending.state() == Future.State.SUCCESS) {
+            state = pending.resultNow();
+            ticksSinceLateAnswer.set(LAG_PATIENCE);
+        } else {
+            state = sinceLateAnswer < LAG_PATIENCE ? whenLate : whenSilent;
+            var _ = pending.thenRun(() -> ticksSinceLateAnswer.set(0));
+        }
         silentTicks = 0;
         pending = probe.get();
         return state;
@@ -57,9 +76,11 @@ final class FailureDetector {
     /**
      * Whether the node should own tables. During an election all nodes wait, and nothing is gained by moving any, so
      * waiting counts against a node only while another serves.
+     *
+     * @param lagIsShared whether being behind is excused, because so many nodes are
      */
-    boolean judge(boolean anotherServes) {
-        if (state.serves()) {
+    boolean judge(boolean anotherServes, boolean lagIsShared) {
+        if (state.isFit(lagIsShared)) {
             laggingTicks = 0;
         } else if (anotherServes) {
             laggingTicks = state == State.GONE ? LAG_PATIENCE : Math.min(laggingTicks + 1, LAG_PATIENCE);

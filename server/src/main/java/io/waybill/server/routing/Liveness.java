@@ -2,6 +2,7 @@ package io.waybill.server.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
@@ -75,6 +76,7 @@ public final class Liveness implements AutoCloseable {
     private volatile Load load = Load.NEW;
     private volatile boolean leaving;
     private volatile boolean aloneWithoutStorage;
+    private volatile boolean lagIsShared;
     private volatile Supplier<Duration> storageSilence = () -> Duration.ZERO;
     private volatile @Nullable DryRun dryRun;
     private volatile Consumer<Predicate<String>> handOver = _ -> {};
@@ -92,7 +94,7 @@ public final class Liveness implements AutoCloseable {
         this.self = self;
         this.members = members;
         this.messenger = messenger;
-        detectors.put(self, new FailureDetector(() -> sync.get().thenApply(_ -> State.SERVING), State.WAITING));
+        detectors.put(self, new FailureDetector(() -> sync.get().thenApply(_ -> State.SERVING), State.WAITING, State.BEHIND));
     }
 
     /** Has this node give up its tables while it has not reached storage for a while, and another node has. */
@@ -173,7 +175,7 @@ public final class Liveness implements AutoCloseable {
     }
 
     public boolean isServing() {
-        return state().serves();
+        return state().isFit(lagIsShared);
     }
 
     /** Gives this node's tables to the others for good. */
@@ -224,10 +226,11 @@ public final class Liveness implements AutoCloseable {
                 doubtsStorage() && peers.keySet().stream().anyMatch(id -> states.get(id) == State.SERVING);
         ticksDoubtingAlone = doubtsAlone ? ticksDoubtingAlone + 1 : 0;
         aloneWithoutStorage = ticksDoubtingAlone * TICK_MILLIS > LONGEST_DOUBT_ALONE.toMillis();
-        boolean anyServes = states.values().stream().anyMatch(State::serves);
+        lagIsShared = isLagShared(states);
+        boolean anyServes = states.values().stream().anyMatch(other -> other.isFit(lagIsShared));
         Set<String> judged = new TreeSet<>();
         detectors.forEach((id, detector) -> {
-            if (detector.judge(anyServes) && !((leaving || aloneWithoutStorage) && id.equals(self))) {
+            if (detector.judge(anyServes, lagIsShared) && !((leaving || aloneWithoutStorage) && id.equals(self))) {
                 judged.add(id);
             }
         });
@@ -240,6 +243,19 @@ public final class Liveness implements AutoCloseable {
         }
         releaseWaiting(2 * Collections.frequency(states.values(), State.GONE) >= states.size());
         handOverIfSlow();
+    }
+
+    /**
+     * Whether the nodes that are behind have half of the weight. The cause is then the load or the leader, and the few that
+     * keep up, the leader first of all, would be crushed by their tables. A node whose reads never succeed is not behind
+     * but waiting, so any number of those lose theirs.
+     */
+    private boolean isLagShared(Map<String, State> states) {
+        return weightOf(states, State.BEHIND::equals) >= weightOf(states, State::serves);
+    }
+
+    private int weightOf(Map<String, State> states, Predicate<State> which) {
+        return Maps.filterValues(states, which::test).keySet().stream().mapToInt(this::weight).sum();
     }
 
     private void weigh(State own, Map<String, State> states) {
@@ -338,7 +354,7 @@ public final class Liveness implements AutoCloseable {
             if (!detectors.containsKey(id)) {
                 Peer peer = new Peer(id, messenger);
                 peers.put(id, peer);
-                detectors.put(id, new FailureDetector(peer::ping, State.GONE));
+                detectors.put(id, new FailureDetector(peer::ping, State.GONE, State.GONE));
             }
         });
     }

@@ -186,15 +186,18 @@ final class Wire {
 
     static byte[] pack(Report report) {
         Load load = report.load();
+        // A node of 6335daf knows no such state, and reads nothing after the seconds.
+        boolean behind = report.state() == FailureDetector.State.BEHIND;
         return new Packer()
                 .tag(FORMAT)
-                .text(report.state().name())
+                .text((behind ? FailureDetector.State.WAITING : report.state()).name())
                 // How busy the machine is, in percent. A node of 6335daf would shed tables to one that claimed less.
                 .fixed(Double.doubleToLongBits(100))
                 .number(load.weight())
                 .number(load.seconds())
                 .number(load.delayNanos())
                 .number(load.millicores())
+                .flag(behind)
                 .pack();
     }
 
@@ -205,7 +208,7 @@ final class Wire {
         int weight = in.count();
         int seconds = in.count();
         Load load = in.hasMore() ? new Load(weight, seconds, in.number(), in.count()) : new Load(weight, seconds, 0, 0);
-        return new Report(state, load);
+        return new Report(in.hasMore() && in.flag() ? FailureDetector.State.BEHIND : state, load);
     }
 
     private static Unpacker open(byte[] packed) {
