@@ -1,10 +1,13 @@
 package io.waybill.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Keys;
 import java.io.IOException;
@@ -20,8 +23,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import org.apache.iceberg.util.JsonUtil;
@@ -30,6 +35,7 @@ import org.apache.iceberg.util.JsonUtil;
 public final class NodeClient {
     private static final HttpClient PLAIN = builder().build();
     private static final Pattern AUTHENTICATION = Pattern.compile("^/v1/(oauth|admin/(principals|groups|grants))");
+    private static final Duration READINESS_WAIT = Duration.ofSeconds(5);
 
     private final List<URI> nodes;
     private final Duration timeout;
@@ -53,6 +59,31 @@ public final class NodeClient {
 
     public NodeClient withToken(String bearer) {
         return new NodeClient(nodes, timeout, http, bearer);
+    }
+
+    /**
+     * Puts the first node that is ready in front. A frozen one still takes connections, and a change that was sent there
+     * could go nowhere else. One that is cut off or removed would refuse it.
+     */
+    public NodeClient preferringReady() {
+        if (nodes.size() == 1) {
+            return this;
+        }
+        Map<URI, CompletableFuture<Boolean>> ready = Maps.toMap(nodes, this::isReady);
+        List<URI> order = new ArrayList<>(nodes);
+        nodes.stream()
+                .filter(node -> requireNonNull(ready.get(node)).join())
+                .findFirst()
+                .ifPresent(first -> Collections.rotate(order, -order.indexOf(first)));
+        return new NodeClient(order, timeout, http, token);
+    }
+
+    private CompletableFuture<Boolean> isReady(URI node) {
+        HttpRequest probe = HttpRequest.newBuilder(URI.create(node + "/readyz"))
+                .timeout(Comparators.min(timeout, READINESS_WAIT))
+                .build();
+        return http.sendAsync(probe, BodyHandlers.discarding())
+                .handle((reply, failure) -> failure == null && reply.statusCode() == 200);
     }
 
     public String token() {

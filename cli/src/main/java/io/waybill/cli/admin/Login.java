@@ -30,7 +30,8 @@ final class Login {
         if (!token.strip().matches("\\p{Graph}*")) {
             throw new Failure.Usage("A token is one word of ASCII, without 'Bearer' or line breaks.");
         }
-        NodeClient client = authority.isEmpty() ? plain : plain.trusting(Trust.contextFor(authority));
+        NodeClient client =
+                (authority.isEmpty() ? plain : plain.trusting(Trust.contextFor(authority))).preferringReady();
         return client.withToken(
                 token.isBlank() && !credential.isBlank() ? client.logIn(credential.strip()) : token.strip());
     }
