@@ -76,7 +76,14 @@ public final class Membership {
             throw notRunning;
         }
         // Only now that this node has seen the addition is its roster known to be current.
-        if (engine.refreshRoster().voters().contains(old)) {
+        List<Member> voters = engine.refreshRoster().voters();
+        if (voters.contains(old)) {
+            // Both vote after a replacement that was cut short, which leaves an even number and may be repeated.
+            checkArgument(
+                    !voters.contains(successor) || voters.size() % 2 == 0,
+                    "%s votes already, so the cluster would lose a voter. Name another node, or remove %s",
+                    successor.id(),
+                    id);
             promote(successor.id());
         }
         remove(id);

@@ -55,6 +55,26 @@ class RefusedMembersTest {
     }
 
     @Test
+    void aVoterReplacesAnotherOnlyToFinishAReplacementThatWasCutShort() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            Membership membership = cluster.node("n1").membership();
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> membership.replace("n3", cluster.member("n2")))
+                    .withMessageContaining("n2 votes already");
+            assertThat(cluster.node("n1").status().roster().voters()).isEqualTo(cluster.founders);
+
+            cluster.start("n4");
+            membership.add(cluster.member("n4"));
+            membership.promote("n4");
+            membership.replace("n3", cluster.member("n4"));
+
+            assertThat(cluster.node("n1").status().roster().voters())
+                    .map(Member::id)
+                    .containsExactly("n1", "n2", "n4");
+        }
+    }
+
+    @Test
     void refusesChangesThatMakeNoSenseOrWouldCostTheMajority() {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             Membership membership = cluster.node("n1").membership();
