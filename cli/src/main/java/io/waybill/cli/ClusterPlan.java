@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class ClusterPlan {
     private final Map<String, String> config = new TreeMap<>(Map.of("warehouse", "s3://warehouse"));
     private final List<String> jvmOptions = new ArrayList<>();
     private final List<String> blobOptions = new ArrayList<>(List.of("-Xmx1280m"));
+    private final Map<Integer, String> chosenZones = new ConcurrentHashMap<>();
     private Class<?> nodeMain = Main.class;
     private List<String> nodeArguments = List.of("serve", "--config");
     private @Nullable Ports ports;
@@ -186,7 +188,11 @@ public final class ClusterPlan {
     }
 
     String zone(int number) {
-        return zones == 0 ? "" : "z" + ((number - 1) % zones + 1);
+        return chosenZones.getOrDefault(number, zones == 0 ? "" : "z" + ((number - 1) % zones + 1));
+    }
+
+    void chooseZone(int number, String zone) {
+        chosenZones.put(number, zone);
     }
 
     String member(int number) {

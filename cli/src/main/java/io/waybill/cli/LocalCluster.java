@@ -96,6 +96,12 @@ public final class LocalCluster implements AutoCloseable {
         return node;
     }
 
+    /** Adds a node in another's zone, so that it can take that one's vote without crowding the voters. */
+    public synchronized LocalService addNodeBeside(LocalService neighbour) {
+        plan.chooseZone(nodes.size() + 1, zoneOf(neighbour));
+        return addNode();
+    }
+
     /** Starts one more node, and returns once it is waiting for someone to make it a member. */
     public synchronized LocalService startOutsider() {
         LocalService node = plan.node(nodes.size() + 1);

@@ -21,7 +21,7 @@ final class MemberFaults {
     /** A new node serves without a vote, is promoted, and then an old one is removed while it still runs. */
     static void replace(Stage stage) {
         LocalService old = stage.victim();
-        LocalService fresh = stage.cluster.addNode();
+        LocalService fresh = stage.cluster.addNodeBeside(old);
         stage.voters.add(fresh);
         stage.updateNetwork();
         stage.awaitCommit(fresh);
