@@ -83,11 +83,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                 .with(new VertxOptions().setEventLoopPoolSize(1))
                 .build();
         catalog = _ -> Reply.noContent().with("Node", id);
-        liveness = new Liveness(
-                id,
-                () -> Set.copyOf(members.keySet()),
-                this::sync,
-                this);
+        liveness = new Liveness(id, () -> Set.copyOf(members.keySet()), this::sync, this);
         router = new Router(
                 liveness,
                 request -> request.name().isEmpty() ? null : request.table(),

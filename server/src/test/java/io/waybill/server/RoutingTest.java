@@ -361,7 +361,8 @@ class RoutingTest {
 
     private void awaitOwners(String... ids) {
         await().atMost(Duration.ofSeconds(30))
-                .until(() -> a.liveness.live().equals(Set.of(ids)) && b.liveness.live().equals(Set.of(ids)));
+                .until(() -> a.liveness.live().equals(Set.of(ids))
+                        && b.liveness.live().equals(Set.of(ids)));
     }
 
     private void assertDrivenAgain(Consumer<FakeNode> fault) throws InterruptedException {

@@ -94,7 +94,8 @@ public final class Liveness implements AutoCloseable {
         this.self = self;
         this.members = members;
         this.messenger = messenger;
-        detectors.put(self, new FailureDetector(() -> sync.get().thenApply(_ -> State.SERVING), State.WAITING, State.BEHIND));
+        detectors.put(
+                self, new FailureDetector(() -> sync.get().thenApply(_ -> State.SERVING), State.WAITING, State.BEHIND));
     }
 
     /** Has this node give up its tables while it has not reached storage for a while, and another node has. */
@@ -255,7 +256,9 @@ public final class Liveness implements AutoCloseable {
     }
 
     private int weightOf(Map<String, State> states, Predicate<State> which) {
-        return Maps.filterValues(states, which::test).keySet().stream().mapToInt(this::weight).sum();
+        return Maps.filterValues(states, which::test).keySet().stream()
+                .mapToInt(this::weight)
+                .sum();
     }
 
     private void weigh(State own, Map<String, State> states) {
