@@ -296,6 +296,20 @@ class RoutingTest {
     }
 
     @Test
+    void nodesThatAreBehindInTurnKeepTheirTables() {
+        b.behind = true;
+        awaitOwners("a", "c");
+        b.behind = false;
+        awaitOwners("a", "b", "c");
+
+        c.behind = true;
+
+        await().pollDelay(Duration.ofSeconds(4))
+                .atMost(Duration.ofSeconds(20))
+                .until(() -> a.liveness.live().equals(ALL));
+    }
+
+    @Test
     void oneOfTwoSurvivorsThatIsBehindOwnsTables() {
         b.behind = true;
         awaitOwners("a", "c");

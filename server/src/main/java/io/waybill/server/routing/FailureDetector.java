@@ -14,6 +14,10 @@ final class FailureDetector {
     private static final int PATIENCE = 4;
     /** Ticks for which a node may lag behind others that serve. Cold nodes do so in turn, and moving tables keeps them cold. */
     private static final int LAG_PATIENCE = 15;
+    /** What a tick without any read counts for while many nodes lag, since an overloaded store stalls for seconds. */
+    private static final double SHARED_LAG_TICK = 0.25;
+    /** Overloaded nodes lag in turn and not all at once, so a lag is remembered for this many ticks. */
+    private static final int LAG_MEMORY = 300;
 
     enum State {
         /** It can read from the ledger. */
@@ -44,7 +48,8 @@ final class FailureDetector {
     private CompletableFuture<State> pending;
     private State state;
     private int silentTicks;
-    private int laggingTicks = LAG_PATIENCE;
+    private double laggingTicks = LAG_PATIENCE;
+    private int ticksSinceLag = LAG_MEMORY;
 
     /** @param whenLate the state of a node that keeps answering probes after they were given up */
     FailureDetector(Supplier<CompletableFuture<State>> probe, State whenSilent, State whenLate) {
@@ -73,18 +78,27 @@ final class FailureDetector {
         return state;
     }
 
+    boolean hasLaggedLately() {
+        return ticksSinceLag < LAG_MEMORY;
+    }
+
     /**
      * Whether the node should own tables. During an election all nodes wait, and nothing is gained by moving any, so
      * waiting counts against a node only while another serves.
      *
-     * @param lagIsShared whether being behind is excused, because so many nodes are
+     * @param lagIsShared whether being behind is excused, because so many nodes have lagged
      */
     boolean judge(boolean anotherServes, boolean lagIsShared) {
         if (state.isFit(lagIsShared)) {
             laggingTicks = 0;
         } else if (anotherServes) {
-            laggingTicks = state == State.GONE ? LAG_PATIENCE : Math.min(laggingTicks + 1, LAG_PATIENCE);
+            laggingTicks = state == State.GONE
+                    ? LAG_PATIENCE
+                    : Math.min(laggingTicks + (lagIsShared ? SHARED_LAG_TICK : 1), LAG_PATIENCE);
         }
+        // Neither the moment after an election nor a node's wait to become an owner says anything about the load.
+        boolean stalls = anotherServes && laggingTicks >= PATIENCE && laggingTicks < LAG_PATIENCE;
+        ticksSinceLag = state == State.BEHIND || stalls ? 0 : Math.min(ticksSinceLag + 1, LAG_MEMORY);
         return state != State.GONE && (!anotherServes || laggingTicks < LAG_PATIENCE);
     }
 }

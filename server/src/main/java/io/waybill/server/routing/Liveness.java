@@ -2,7 +2,6 @@ package io.waybill.server.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
@@ -247,18 +246,16 @@ public final class Liveness implements AutoCloseable {
     }
 
     /**
-     * Whether the nodes that are behind have half of the weight. The cause is then the load or the leader, and the few that
-     * keep up, the leader first of all, would be crushed by their tables. A node whose reads never succeed is not behind
-     * but waiting, so any number of those lose theirs.
+     * Whether the nodes that have lagged lately have half of the weight. The cause is then the load or the leader, and their
+     * tables would only make the next owners lag. A node whose reads never succeed is not behind but waiting, and any number
+     * of those still lose theirs.
      */
     private boolean isLagShared(Map<String, State> states) {
-        return weightOf(states, State.BEHIND::equals) >= weightOf(states, State::serves);
-    }
-
-    private int weightOf(Map<String, State> states, Predicate<State> which) {
-        return Maps.filterValues(states, which::test).keySet().stream()
-                .mapToInt(this::weight)
+        int surplus = detectors.entrySet().stream()
+                .filter(node -> states.get(node.getKey()) != State.GONE)
+                .mapToInt(node -> (node.getValue().hasLaggedLately() ? 1 : -1) * Math.max(1, weight(node.getKey())))
                 .sum();
+        return surplus >= 0;
     }
 
     private void weigh(State own, Map<String, State> states) {
