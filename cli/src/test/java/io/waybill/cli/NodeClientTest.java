@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
@@ -55,7 +56,7 @@ class NodeClientTest {
     }
 
     private HttpServer listen() throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(Ports.HOST, 0), 0);
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), 0), 0);
         servers.add(server);
         server.start();
         return server;
