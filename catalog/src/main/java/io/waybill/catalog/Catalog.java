@@ -129,7 +129,7 @@ public final class Catalog {
         this.borrower = new Borrower(ledger, platform, toOwner);
         Turns turns = new Turns(ledger, borrower, platform, warehouse::typicalRead);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
-        this.checks = new TableChecks(ledger, pipeline, warehouse, memory, new Waits(platform));
+        this.checks = new TableChecks(ledger, pipeline, manifests, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.history = new HistoryReads(ledger, checks);

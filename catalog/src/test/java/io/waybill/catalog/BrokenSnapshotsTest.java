@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.tables.cleanup.HistoryWalk;
 import io.waybill.tables.files.Parallel;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table that comes back loses the older snapshots whose files have been deleted meanwhile. */
 class BrokenSnapshotsTest extends OnOneTable {
+    private static final String OFFSETS = "kafka.connect.offsets.control.group";
     private static final Map<String, String> EPOCH =
             Map.of("spark.sql.streaming.queryId", "query", "spark.sql.streaming.epochId", "1");
 
@@ -88,7 +90,7 @@ class BrokenSnapshotsTest extends OnOneTable {
 
     @Test
     void aSinkKeepsNoBrokenSnapshotThatWasRolledBack() {
-        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 7}"));
         Snapshot abandoned = append(Map.of());
         table.manageSnapshots().rollbackTo(last.snapshotId()).commit();
         catalog.io.deleteFile(abandoned.manifestListLocation());
@@ -284,41 +286,84 @@ class BrokenSnapshotsTest extends OnOneTable {
         assertThat(Lake.live(table, "main")).hasSize(2);
     }
 
-    @Test
-    void aSinkStillFindsItsLastCommit() {
-        Snapshot first = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
-        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 8}"));
+    @ParameterizedTest
+    @ValueSource(strings = {"register", "undrop", "restore"})
+    void everySinkFindsItsPositionThoughTheBrokenSnapshotsOnItsWayAreGone(String how) {
+        Map<String, String> flink =
+                Map.of("flink.job-id", "job", "flink.operator-id", "sink", "flink.max-committed-checkpoint-id", "3");
+        Snapshot first = append(Map.of(OFFSETS, "{\"0\": 7}"));
+        append(flink);
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 8}"));
         Snapshot between = append(Map.of());
-        append(Map.of());
+        Snapshot head = append(Map.of());
         List.of(first, last, between).forEach(it -> catalog.io.deleteFile(it.manifestListLocation()));
 
-        bringBack("register");
+        bringBack(how);
 
-        assertThat(table.snapshots())
-                .extracting(Snapshot::snapshotId)
-                .hasSize(3)
-                .doesNotContain(first.snapshotId());
+        assertThat(table.snapshots()).hasSize(3).startsWith(head).allMatch(this::hasItsList);
+        assertThat(lastSummaryWith(OFFSETS)).containsEntry(OFFSETS, "{\"0\": 8}");
+        assertThat(lastSummaryWith("flink.job-id")).containsAllEntriesOf(flink);
+        assertThat(table.newIncrementalAppendScan()
+                        .fromSnapshotExclusive(head.snapshotId())
+                        .planFiles())
+                .isEmpty();
+        assertThat(table.currentSnapshot().summary()).containsEntry("total-data-files", "5");
+        assertThat(Lake.live(table, "main")).hasSize(5);
+    }
+
+    @Test
+    void expiryKeepsTheSnapshotThatHasTakenOverASinksPosition() {
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 8}"));
+        Snapshot head = append(Map.of());
+        catalog.io.deleteFile(last.manifestListLocation());
+        bringBack("undrop");
+        append(Map.of());
+        table.updateProperties()
+                .set("waybill.expire.enabled", "true")
+                .set("history.expire.max-snapshot-age-ms", "60000")
+                .commit();
+
+        catalog.advance(Duration.ofDays(2));
+        catalog.owner.sweep(_ -> true);
+
+        table.refresh();
+        assertThat(table.snapshots()).doesNotContain(last, head);
+        assertThat(lastSummaryWith(OFFSETS)).containsEntry(OFFSETS, "{\"0\": 8}");
+    }
+
+    /** Nothing can be built on such a head, and a sink that finds no position would add its rows again. */
+    @Test
+    void aSinkKeepsItsBrokenWayBackFromAHeadWhoseListIsArchived() {
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 8}"));
+        Snapshot head = append(Map.of());
+        catalog.io.deleteFile(last.manifestListLocation());
+        catalog.unopenable.put(head.manifestListLocation(), "InvalidObjectState");
+
+        bringBack("restore");
+
+        assertThat(table.snapshots()).containsExactly(last, head);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"register", "undrop", "restore"})
     void aSinkStillFindsItsLastCommitOnMainWhenALaterOneWasRolledBack(String how) {
-        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 7}"));
         Snapshot between = append(Map.of());
         Snapshot head = append(Map.of());
-        append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 8}"));
+        append(Map.of(OFFSETS, "{\"0\": 8}"));
         table.manageSnapshots().rollbackTo(head.snapshotId()).commit();
         catalog.io.deleteFile(between.manifestListLocation());
 
         bringBack(how);
 
-        assertThat(SnapshotUtil.currentAncestors(table)).containsExactly(head, between, last);
+        assertThat(table.snapshots()).contains(head).doesNotContain(last).allMatch(this::hasItsList);
+        assertThat(lastSummaryWith(OFFSETS)).containsEntry(OFFSETS, "{\"0\": 7}");
     }
 
     @Test
     void aSinkKeepsNoBrokenSnapshotOfABranchThatLacksItsCommits() {
         Snapshot fork = append(Map.of());
-        Snapshot last = append(Map.of("kafka.connect.offsets.control.group", "{\"0\": 7}"));
+        Snapshot last = append(Map.of(OFFSETS, "{\"0\": 7}"));
         table.manageSnapshots().createBranch("sink", last.snapshotId()).commit();
         table.manageSnapshots().rollbackTo(fork.snapshotId()).commit();
         Snapshot broken = append(Map.of());
@@ -458,6 +503,17 @@ class BrokenSnapshotsTest extends OnOneTable {
     private Snapshot append(Map<String, String> summary) {
         land(Prepared.append(table, summary, Lake.files(table, 1)));
         return table.currentSnapshot();
+    }
+
+    private boolean hasItsList(Snapshot snapshot) {
+        return catalog.io.newInputFile(snapshot.manifestListLocation()).exists();
+    }
+
+    /** Walks back from main's head, as a sink does. */
+    private Map<String, String> lastSummaryWith(String key) {
+        return Iterables.find(
+                        SnapshotUtil.currentAncestors(table), it -> it.summary().containsKey(key))
+                .summary();
     }
 
     private void archiveATag(String error, boolean list) {

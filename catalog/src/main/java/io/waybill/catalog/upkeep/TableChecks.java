@@ -16,10 +16,13 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.TableSearch;
 import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.register.BrokenSnapshots;
+import io.waybill.tables.commit.register.SinkPositions;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.CheckRow;
@@ -68,6 +71,7 @@ public final class TableChecks {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Warehouse warehouse;
+    private final SinkPositions positions;
     private final WorkingMemory memory;
     private final Waits waits;
     private final Map<Long, CompletableFuture<Finding>> running = new ConcurrentHashMap<>();
@@ -84,25 +88,28 @@ public final class TableChecks {
     private record Failure(long version, String missingFile) {}
 
     /** What a search has found holds only for the refs that it saw, and a node that lags may have let a commit move one. */
-    private record IfRefsStay(Map<String, SnapshotRef> searched, BrokenSnapshots broken) implements Change {
+    private record IfRefsStay(Map<String, SnapshotRef> searched, BrokenSnapshots broken, SinkPositions positions)
+            implements Change {
         @Override
         public void applyTo(Draft draft, Uploads uploads) {
             if (!draft.refs().equals(searched)) {
                 throw new TableSearch.GaveUp();
             }
-            broken.applyTo(draft, uploads);
+            var _ = broken.expire(draft, (branch, commits) -> positions.copy(draft, branch, commits, uploads));
         }
 
         @Override
         public boolean needsFile() {
-            return broken.needsFile();
+            return false;
         }
     }
 
-    public TableChecks(Ledger ledger, Pipeline pipeline, Warehouse warehouse, WorkingMemory memory, Waits waits) {
+    public TableChecks(Ledger ledger, Pipeline pipeline, Manifests manifests, WorkingMemory memory, Waits waits) {
         this.ledger = ledger;
         this.pipeline = pipeline;
-        this.warehouse = warehouse;
+        this.warehouse = manifests.warehouse();
+        this.positions =
+                new SinkPositions(new Snapshots(manifests), waits.platform().random());
         this.memory = memory;
         this.waits = waits;
     }
@@ -248,17 +255,17 @@ public final class TableChecks {
         BrokenSnapshots broken = new BrokenSnapshots(snapshots(table), lackingFiles, ledger.now());
         String file = table.head().file();
         // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
-        Change change = broken.isEmpty() ? (_, _) -> {} : new IfRefsStay(table.refs(), broken);
+        Change change = broken.isEmpty() ? (_, _) -> {} : new IfRefsStay(table.refs(), broken, positions);
         if (!broken.isEmpty() || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
             TableState mended = pipeline.maintain(new Changed(table.id(), name), change, basis.conditions());
             if (mended == null) {
                 return false;
             }
             LOG.warn(
-                    "Table {} came back with files missing. It has a new version, without {} older snapshots",
+                    "Table {} came back with files missing. It has a new version, with {} snapshots in place of {}",
                     MetadataJson.quote(name.toString()),
-                    table.list(ListKind.SNAPSHOTS).size()
-                            - mended.list(ListKind.SNAPSHOTS).size());
+                    mended.list(ListKind.SNAPSHOTS).size(),
+                    table.list(ListKind.SNAPSHOTS).size());
         }
         basis.put(CheckRow.key(table.id()), CheckRow.checked(ledger));
         return Parallel.await(ledger.propose(basis.command(null))) instanceof Verdict.Applied;

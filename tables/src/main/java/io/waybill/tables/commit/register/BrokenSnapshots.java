@@ -2,11 +2,9 @@ package io.waybill.tables.commit.register;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import io.waybill.ledger.Ledger;
-import io.waybill.tables.cleanup.Expiry;
-import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
-import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
@@ -17,6 +15,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * Expires the snapshots that a search found to lack files, in a table that has come back.
  *
  * <p>What a ref reaches only through such a snapshot goes with it, be that a parent or a cherry-pick's source. Before
- * 1.10, Iceberg's expiry takes a snapshot behind a gap for rolled back, and deletes its live files. A branch's chain back to a
- * sink's last commit on it stays, as in {@link Expiry}, or the sink might make that commit again.
+ * 1.10, Iceberg's expiry takes a snapshot behind a gap for rolled back, and deletes its live files. A sink that cannot walk back
+ * to its last commit might make it again. So that chain goes only where the sinks' positions have been copied to the head.
  */
-public final class BrokenSnapshots implements Change {
+public final class BrokenSnapshots {
     /** By id and oldest first, so that each comes after those that it leads to. */
     private final SequencedMap<Long, Link> history = new LinkedHashMap<>();
 
@@ -54,6 +54,9 @@ public final class BrokenSnapshots implements Change {
         }
     }
 
+    /** The commits that a branch's sinks walk back to, and the broken snapshots that they meet, newest first. */
+    private record Walk(List<Long> lastCommits, List<Long> broken) {}
+
     /** @param snapshots all of the table's, oldest first */
     public BrokenSnapshots(Stream<SnapshotInfo> snapshots, Set<Long> lackingFiles, long nowMillis) {
         broken = lackingFiles;
@@ -67,19 +70,21 @@ public final class BrokenSnapshots implements Change {
         return broken.isEmpty();
     }
 
-    @Override
-    public boolean needsFile() {
-        return false;
-    }
-
-    @Override
-    public void applyTo(Draft draft, Uploads uploads) {
+    /**
+     * Returns whether no broken snapshot had to stay for a sink.
+     *
+     * @param copyPositions is given a branch and its sinks' last commits, oldest first. See {@link SinkPositions#copy}
+     */
+    public boolean expire(Draft draft, BiPredicate<String, List<Long>> copyPositions) {
         Set<Long> named =
                 draft.refs().values().stream().map(SnapshotRef::snapshotId).collect(toSet());
         Set<Long> neededBySinks = new HashSet<>();
-        draft.refs().values().stream()
-                .filter(SnapshotRef::isBranch)
-                .forEach(branch -> neededBySinks.addAll(brokenThatSinksPass(branch.snapshotId())));
+        new TreeMap<>(Maps.filterValues(draft.refs(), SnapshotRef::isBranch)).forEach((branch, ref) -> {
+            Walk walk = walkOfSinks(ref.snapshotId());
+            if (!walk.broken.isEmpty() && !copyPositions.test(branch, walk.lastCommits.reversed())) {
+                neededBySinks.addAll(walk.broken);
+            }
+        });
         Set<Long> reached = new HashSet<>(named);
         Set<Long> cutOff = new HashSet<>();
         List<Long> going = new ArrayList<>();
@@ -93,10 +98,12 @@ public final class BrokenSnapshots implements Change {
             }
         }
         draft.removeSnapshots(going.reversed());
+        return neededBySinks.isEmpty();
     }
 
     /** A sink walks back from its branch's head, so a later commit of its that the branch lacks does not count. */
-    private List<Long> brokenThatSinksPass(long headId) {
+    private Walk walkOfSinks(long headId) {
+        List<Long> lastCommits = new ArrayList<>();
         Set<String> met = new HashSet<>();
         List<Long> passed = new ArrayList<>();
         int needed = 0;
@@ -107,11 +114,12 @@ public final class BrokenSnapshots implements Change {
                 passed.add(at.id);
             }
             if (met.addAll(at.sinks)) {
+                lastCommits.add(at.id);
                 needed = passed.size();
             }
             at = history.get(at.parentId);
         }
-        return passed.subList(0, needed);
+        return new Walk(lastCommits, passed.subList(0, needed));
     }
 
     private static Stream<String> sinksOf(SnapshotInfo snapshot, long nowMillis) {

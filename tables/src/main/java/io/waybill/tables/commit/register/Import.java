@@ -156,9 +156,10 @@ public final class Import implements Change {
             draft.setStatistics(
                     ListKind.PARTITION_STATISTICS, stats.snapshotId(), PartitionStatisticsFileParser.toJson(stats));
         }
-        broken.applyTo(draft, uploads);
+        // What stays for a sink is left to the check at the first load, which can commit to the table.
+        boolean isMended = broken.expire(draft, (_, _) -> false);
         originals.forEach(original -> RunHandover.takeReceipts(draft.lineage(), original));
-        if (lackingFiles.get().isEmpty()) {
+        if (lackingFiles.get().isEmpty() || !isMended) {
             draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.unchecked(draft.nowMillis()));
         } else if (locks.ledger().restoredAtMillis() != 0) {
             draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(locks.ledger()));
