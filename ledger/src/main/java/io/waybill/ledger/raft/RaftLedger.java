@@ -61,8 +61,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         DataDirectory directory = DataDirectory.open(config.directory(), config.self());
         try {
             Replication replication = load(config, directory);
-            replication.start();
-            return new RaftLedger(directory, replication);
+            RaftLedger ledger = new RaftLedger(directory, replication);
+            replication.start(ledger);
+            return ledger;
         } catch (RuntimeException e) {
             directory.close();
             throw e;
@@ -85,7 +86,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         long cluster = isDrill ? DataDirectory.newDrill() : DataDirectory.newCluster();
         TakeoverFence fence = new TakeoverFence(config, () -> cluster, _ -> {});
         found(config, cluster, store -> {
-            Restore restore = new Restore(archive.storage(), config.marks(), request, fence::isReplaced);
+            Restore restore = new Restore(archive.storage(), config.marks(), request, fence::successorsOf);
             request.progress().accept("Restoring cluster " + restore.cluster());
             if (request.fencing() == RestoreRequest.Fencing.IF_STOPPED) {
                 fence.requireOthersStopped();

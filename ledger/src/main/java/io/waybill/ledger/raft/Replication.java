@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.util.Utils;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.archive.Archiver;
 import io.waybill.ledger.raft.bridge.Callbacks;
 import io.waybill.ledger.raft.bridge.Elections;
@@ -160,8 +161,8 @@ final class Replication implements AutoCloseable {
         return replication;
     }
 
-    void start() {
-        closeIfFails(this::startTalking);
+    void start(Ledger ledger) {
+        closeIfFails(() -> startTalking(ledger));
     }
 
     RaftStatus status() {
@@ -257,7 +258,7 @@ final class Replication implements AutoCloseable {
                 new RaftCalls.Options(network, elections, forkAlarm, engine.gate(), votes), config, folder);
     }
 
-    private void startTalking() {
+    private void startTalking(Ledger ledger) {
         forkAlarm.requireSilent();
         fence.lookSoon().join();
         checkState(stopped.get() == null);
@@ -281,7 +282,7 @@ final class Replication implements AutoCloseable {
         digests.serve(dispatcher);
 
         surveyor.serve(dispatcher, vouching, () -> problem() == null);
-        archiver.start(dispatcher, fence::isReplaced);
+        archiver.start(ledger, dispatcher, fence::isReplaced);
         network.listen(dispatcher, hosts);
         started = true;
         every(Duration.ofMillis(100), surveyor::look);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.primitives.Longs;
@@ -15,6 +16,7 @@ import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
@@ -149,20 +151,22 @@ final class TakeoverFence {
 
     /** Halts another cluster and its successors for good, and returns once none can confirm a further change. */
     void replace(String other) {
-        SequencedSet<String> succession = new LinkedHashSet<>();
-        String latest = other;
-        while (succession.add(latest)) {
-            OptionalLong successor = storage.readNumber(REPLACED + latest);
-            if (successor.isPresent()) {
-                latest = DataDirectory.name(successor.getAsLong());
-            }
-        }
         // The newest goes first, since each write erases the link by which another try would find the next cluster.
-        for (String each : succession.reversed()) {
+        for (String each : Iterables.concat(successorsOf(other).reversed(), List.of(other))) {
             storage.locations()
                     .forEach(location -> location.write(REPLACED + each, Longs.toByteArray(cluster.getAsLong())));
         }
         clock.sleep(CHANGES_LAST);
+    }
+
+    /** Asks storage for the cluster that replaced one, the one that replaced that, and so on. */
+    List<String> successorsOf(String other) {
+        SequencedSet<String> successors = new LinkedHashSet<>();
+        OptionalLong next = storage.readNumber(REPLACED + other);
+        while (next.isPresent() && successors.add(DataDirectory.name(next.getAsLong()))) {
+            next = storage.readNumber(REPLACED + successors.getLast());
+        }
+        return List.copyOf(successors);
     }
 
     /** Asks storage whether the cluster with an id was replaced. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Sets;
+import io.waybill.ledger.AgedKeys;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,6 +53,7 @@ class ArchiveTest {
     private static final class Seen implements Restore.Observer {
         final List<String> rows = new ArrayList<>();
         final List<String> dropped = new ArrayList<>();
+        final List<String> progress = new ArrayList<>();
 
         @Override
         public void dropped(Command command) {
@@ -93,7 +96,7 @@ class ArchiveTest {
     void goingBackBeforeAnEarlierRestoreFencesTheClusterThatCameOfIt() {
         TestCluster first = cluster(1).startAll();
         writeAndArchive(first, "n1", "first");
-        String id = names("clusters/").getFirst().substring("clusters/".length());
+        String id = firstCluster();
         first.crash("n1");
         TestCluster second = successorOf(first);
         restore(second, null, null, Fencing.IF_STOPPED);
@@ -316,7 +319,7 @@ class ArchiveTest {
     @Test
     void aSuccessorThatWasLostDuringItsFirstCheckpointIsNotPassedOverInSilence() {
         TestCluster old = lostClusterWith("old");
-        String id = names("clusters/").getFirst().substring("clusters/".length());
+        String id = firstCluster();
         TestCluster restored = successorOf(old);
         restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
         archive.swallows = name -> name.contains("/checkpoints/");
@@ -440,11 +443,210 @@ class ArchiveTest {
         assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).containsExactly("before", "instead");
     }
 
+    /** Both histories have the same terms and indexes, so nothing in a piece's name tells them apart. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aHistoryThatRepeatsAnArchivedTermConfirmsNothingUntilItHasALaterTerm(int writes) throws IOException {
+        TestCluster old = cluster(1);
+        old.tuning = config -> config.archive(settings).withoutDiskGuard();
+        writeAndArchive(old.startAll(), "n1", "before");
+        old.crash("n1");
+        TestCluster.copy(old.directory("n1"), root.resolve("image"));
+        Map<String, byte[]> marks = Map.copyOf(old.marks.stored);
+        old.startAll();
+        IntStream.range(0, 50).forEach(i -> old.write("n1", "forgotten" + i));
+        old.node("n1").archived().join();
+        long term = old.node("n1").status().term();
+        old.crash("n1");
+        DiskFaults.rollBack(old.directory("n1"), root.resolve("image"));
+        old.marks.stored.putAll(marks);
+        archive.down = true;
+        old.startAll();
+        IntStream.range(0, writes).forEach(i -> old.write("n1", "instead" + i));
+        assertThat(old.node("n1").status().term()).isEqualTo(term);
+        List<String> pieces = names("");
+        AtomicInteger listings = new AtomicInteger();
+        archive.beforeList = _ -> listings.incrementAndGet();
+        archive.down = false;
+
+        CompletableFuture<Void> archived = old.node("n1").archived();
+        await().until(() -> archived.isDone() || listings.get() > 5);
+        assertThat(archived).isNotCompleted();
+        assertThat(names("")).hasSameElementsAs(pieces);
+
+        old.crash("n1");
+        writeAndArchive(old.startAll(), "n1", "later");
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows)
+                .isEqualTo(keysOf(old.node("n1").rows()));
+    }
+
+    @Test
+    void aRunningClusterStopsConfirmingOnceAnotherHistoryHasClaimedALaterTerm() {
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "before");
+        AtomicInteger listings = new AtomicInteger();
+        archive.write(firstCluster() + "/claims/1000-7", new byte[0]);
+        archive.beforeList = folder -> listings.addAndGet(folder.endsWith("/claims/") ? 1 : 0);
+        time.hurryUntil(() -> listings.get() >= 2);
+
+        old.write("n1", "after");
+        CompletableFuture<Void> archived = old.node("n1").archived();
+        int seen = listings.get();
+        await().until(() -> listings.get() > seen + 2);
+
+        assertThat(archived).isNotCompleted();
+    }
+
+    /** Machines that go back with their memory go on in the same term, under the same claim. */
+    @Test
+    void twoHistoriesWithinOneTermAreRefusedAndNeverJoined() {
+        TestCluster old = cluster(1).startAll();
+        old.node("n1").archived().join();
+        writeAndArchive(old, "n1", "first");
+        List<String> common = names("/log/");
+        time.skip(Duration.ofMillis(10));
+        writeAndArchive(old, "n1", "second");
+        List<String> second =
+                names("/log/").stream().filter(name -> !common.contains(name)).toList();
+        writeAndArchive(old, "n1", "third");
+        old.crash("n1");
+        String later = "-" + time.instant().plusSeconds(60).toEpochMilli() + "-9";
+        second.forEach(name -> archive.write(name.replaceFirst("-\\d+-\\d+$", later), new byte[9]));
+
+        String refusal = assertThatThrownBy(() -> drill(null))
+                .hasMessageContaining("two histories")
+                .actual()
+                .getMessage();
+
+        assertThat(drill(advisedBy(refusal)).rows).containsExactly("first");
+    }
+
+    @Test
+    void onlyADrillGoesBackPastTheRetentionWhereFilesWereNotKept() {
+        settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
+        TestCluster old = cluster(1).startAll();
+        writeAndArchive(old, "n1", "first");
+        Instant early = Instant.ofEpochMilli(old.node("n1").now());
+        archive.swallows = name -> name.contains("/checkpoints/"); // So the first checkpoint is not pruned.
+        passTimeUntil(old, () -> old.node("n1").now() > early.plusSeconds(65).toEpochMilli());
+        writeAndArchive(old, "n1", "last");
+        Instant recent = Instant.ofEpochMilli(old.node("n1").now()).minusSeconds(30);
+        old.crash("n1");
+
+        assertThatThrownBy(() -> restore(successorOf(old), null, early, Fencing.EVEN_IF_RUNNING))
+                .hasMessageContainingAll("archive.retention", "--drill");
+
+        assertThat(old.marks.list("replaced/")).isEmpty();
+        assertThat(restore(successorOf(old), null, early, Fencing.NONE).rows).containsExactly("first");
+        assertThat(restore(successorOf(old), null, recent, Fencing.EVEN_IF_RUNNING).rows)
+                .contains("first")
+                .doesNotContain("last");
+    }
+
+    @Test
+    void aReplacedClustersEndIsRefusedOnceItsSuccessorHasLetItsFilesGo() {
+        settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
+        TestCluster old = lostClusterWith("old");
+        String id = firstCluster();
+        Map<String, byte[]> unpruned = Map.copyOf(archive.stored);
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+        RaftLedger node = restored.startAll().node("n1");
+        time.hurry(CompletableFuture.runAsync(() -> node.takeOver(true)));
+        passTimeUntil(restored, () -> node.now() > node.restoredAtMillis() + 65_000);
+        writeAndArchive(restored, "n1", "new");
+        restored.close();
+        archive.stored.putAll(unpruned);
+
+        assertThatThrownBy(() -> restore(successorOf(old), id, null, Fencing.EVEN_IF_RUNNING))
+                .hasMessageContaining("archive.retention");
+    }
+
+    @Test
+    void aRestoredClusterIsArchivedWithoutUploadingTheFilesThatItDownloaded() {
+        TestCluster old = lostClusterWithKeys();
+        List<Path> tables =
+                names(".sst.").stream().map(name -> Path.of(name).getFileName()).toList();
+        for (String row : List.of("second", "third")) {
+            TestCluster restored = successorOf(old);
+            restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+            writeAndArchive(restored.startAll(), "n1", row);
+            restored.close();
+        }
+
+        assertThat(names(".sst.")).map(name -> Path.of(name).getFileName()).containsOnlyOnceElementsOf(tables);
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).rows).contains("old", "second", "third");
+    }
+
+    @Test
+    void aClusterThatBeganEmptyPrunesNoFileThatARestoredOneCountsOn() {
+        settings = new ArchiveConfig(archive, Duration.ofMinutes(1));
+        TestCluster old = lostClusterWithKeys();
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+        writeAndArchive(restored.startAll(), "n1", "new");
+        restored.close();
+        List<String> needed = names("");
+
+        TestCluster accident = successorOf(old).startAll();
+        writeAndArchive(accident, "n1", "accident");
+        for (int prunings = 0; prunings < 2; prunings++) {
+            List<String> own = names("/checkpoints/").stream()
+                    .filter(name -> !needed.contains(name))
+                    .toList();
+            passTimeUntil(accident, () -> !archive.stored.keySet().containsAll(own));
+        }
+
+        assertThat(archive.stored.keySet()).containsAll(needed);
+    }
+
+    @Test
+    void aRestoreNamesASuccessorThatNeverReachedTheArchive() {
+        TestCluster old = lostClusterWith("old");
+        TestCluster restored = successorOf(old);
+        restore(restored, null, null, Fencing.EVEN_IF_RUNNING);
+        archive.down = true;
+        restored.startAll().write("n1", "lost");
+        String id = restored.node("n1").cluster();
+        restored.close();
+        archive.down = false;
+
+        assertThat(restore(successorOf(old), null, null, Fencing.NONE).progress)
+                .anySatisfy(line -> assertThat(line).contains(id, "left out"));
+    }
+
+    /** An upgrade from a release without an archive is the same. */
+    @Test
+    void commitsDuringTheFirstCheckpointOfAnExistingStoreCountAsArchivedOnlyOnceTheyCanBeRestored() {
+        TestCluster old = cluster(1);
+        old.tuning = config -> config;
+        old.startAll().write("n1", "before");
+        old.crash("n1");
+        CompletableFuture<String> held = new CompletableFuture<>();
+        CompletableFuture<Void> released = new CompletableFuture<>();
+        archive.beforeWrite = name -> {
+            if (name.contains(".sst.") && held.complete(name)) {
+                released.join();
+            }
+        };
+        old.tuning = config -> config.archive(settings).checkpointBytes(1);
+        old.startAll();
+        await().until(held::isDone);
+        old.write("n1", "meanwhile");
+        CompletableFuture<Void> archived = old.node("n1").archived();
+
+        assertThatThrownBy(() -> drill(null)).hasMessageContaining("what it committed cannot be restored");
+        assertThat(archived).isNotCompleted();
+        released.complete(null);
+        old.node("n1").archived().join();
+        assertThat(drill(null).rows).containsExactly("before", "meanwhile");
+    }
+
     @Test
     void aClusterThatBeganEmptyIsNotTakenForTheOneThatWasLost() {
         TestCluster old = cluster(1).startAll();
         writeAndArchive(old, "n1", "precious");
-        String id = names("clusters/").getFirst().substring("clusters/".length());
+        String id = firstCluster();
         old.crash("n1");
         writeAndArchive(cluster(1).startAll(), "n1", "accident");
 
@@ -486,6 +688,20 @@ class ArchiveTest {
         return lost;
     }
 
+    private TestCluster lostClusterWithKeys() {
+        TestCluster lost = cluster(1);
+        new AgedKeys(1000, time.instant().toEpochMilli())
+                .loadInto(List.of(lost.directory("n1").resolve("store")));
+        writeAndArchive(lost.startAll(), "n1", "old");
+        lost.crash("n1");
+        return lost;
+    }
+
+    /** Call it while the archive has only that cluster. */
+    private String firstCluster() {
+        return names("clusters/").getFirst().substring("clusters/".length());
+    }
+
     private static Instant advisedBy(String refusal) {
         return Instant.parse(refusal.substring(refusal.lastIndexOf(' ') + 1));
     }
@@ -511,7 +727,7 @@ class ArchiveTest {
 
     private static Seen restore(TestCluster into, String cluster, Instant until, Fencing fencing) {
         Seen seen = new Seen();
-        RaftLedger.restore(new RestoreRequest(cluster, until, fencing, _ -> {}), into.config("n1"), seen);
+        RaftLedger.restore(new RestoreRequest(cluster, until, fencing, seen.progress::add), into.config("n1"), seen);
         return seen;
     }
 

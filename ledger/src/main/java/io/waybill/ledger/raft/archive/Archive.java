@@ -23,6 +23,7 @@ import java.util.zip.CRC32C;
 record Archive(MarkStore storage, String cluster) {
 
     private static final String CLUSTERS = "clusters/";
+    private static final String PARENT = "../";
     private static final int FOLDERS_AT_ONCE = 32;
     private static final byte FORMAT = 1;
     private static final int TRAILER_BYTES = 1 + Integer.BYTES;
@@ -121,7 +122,16 @@ record Archive(MarkStore storage, String cluster) {
     }
 
     String path(String name) {
-        return cluster + "/" + name;
+        return isElsewhere(name) ? name.substring(PARENT.length()) : cluster + "/" + name;
+    }
+
+    /** What another cluster calls something of this one's. */
+    String nameFromElsewhere(String name) {
+        return PARENT + path(name);
+    }
+
+    static boolean isElsewhere(String name) {
+        return name.startsWith(PARENT);
     }
 
     private <T extends Piece> List<T> pieces(String folder, Function<String, Optional<T>> parser) {

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.raft.Member;
@@ -33,8 +35,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One node's part in keeping the archive. It has one thread for the log and one for checkpoints, and no commit waits for
- * either.
+ * One node's part in keeping the archive. It has a thread each for the log, the checkpoints and the {@link Claims}, and no
+ * commit waits for any of them.
  *
  * <p>Nodes rank by id, after the leader. A node ships unless one of higher rank has lately said that it does. So the
  * leader ships as a rule, and another node stands in if the leader is gone, cannot reach the archive, or lacks the
@@ -49,6 +51,7 @@ public final class Archiver implements AutoCloseable {
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final Duration CHECKPOINT_RETRY_PAUSE = Duration.ofSeconds(5);
     private static final Duration SILENCE = Duration.ofSeconds(3);
+    private static final Duration BETWEEN_LOOKS_AT_CLAIMS = Duration.ofSeconds(2);
     /** Whether a checkpoint is due is asked of storage this many times between two, by bytes and by age. */
     private static final int LOOKS_PER_CHECKPOINT = 8;
 
@@ -65,7 +68,7 @@ public final class Archiver implements AutoCloseable {
     private final Receipts receipts;
     private final Semaphore receiptSlots = new Semaphore(RECEIPTS_AT_ONCE);
     private final ScheduledExecutorService threads = Executors.newScheduledThreadPool(
-            2, Thread.ofPlatform().daemon().name("archive-", 0).factory());
+            3, Thread.ofPlatform().daemon().name("archive-", 0).factory());
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private final AtomicLong bytesSinceLook = new AtomicLong();
 
@@ -75,6 +78,7 @@ public final class Archiver implements AutoCloseable {
     private volatile boolean needsCheckpoint;
     private volatile @Nullable LogShipper shipper;
     private long lookedAtMillis;
+    private long claimsSeenAt;
 
     public Archiver(
             RaftConfig config,
@@ -96,18 +100,20 @@ public final class Archiver implements AutoCloseable {
     }
 
     /** @param isReplaced asks storage whether the cluster with an id has been fenced for good */
-    public void start(Dispatcher dispatcher, Predicate<String> isReplaced) {
+    public void start(Ledger ledger, Dispatcher dispatcher, Predicate<String> isReplaced) {
         ArchiveConfig settings = config.archive();
         if (settings != null) {
             superiorHeardAt = config.clock().nanoTime();
             superiorShippedAt = superiorHeardAt;
             dispatcher.hear(Topic.ARCHIVED, (from, body) -> hear(from, Progress.unpack(body)));
-            repeat(() -> shipLog(settings), RETRY_PAUSE, PAUSE);
-            repeat(() -> shipCheckpoint(settings, isReplaced), CHECKPOINT_RETRY_PAUSE, PAUSE);
+            Claims claims = new Claims(ledger);
+            repeat(() -> claim(settings, claims), RETRY_PAUSE, PAUSE);
+            repeat(() -> shipLog(settings, claims.standing(), ledger), RETRY_PAUSE, PAUSE);
+            repeat(() -> shipCheckpoint(settings, claims.standing(), isReplaced), CHECKPOINT_RETRY_PAUSE, PAUSE);
         }
     }
 
-    /** See {@link io.waybill.ledger.Ledger#archived}. */
+    /** See {@link Ledger#archived}. */
     public CompletableFuture<Void> archived() {
         return isOn() ? watermark.covering(store.appliedIndex()) : CompletableFuture.completedFuture(null);
     }
@@ -162,22 +168,34 @@ public final class Archiver implements AutoCloseable {
         watermark.advance(progress);
     }
 
+    private Duration claim(ArchiveConfig settings, Claims claims) {
+        long term = applyLag.applied().getTerm();
+        long now = config.clock().nanoTime();
+        boolean isDue = !claims.standing().allows(term) || now - claimsSeenAt > BETWEEN_LOOKS_AT_CLAIMS.toNanos();
+        if (isDue && store.appliedIndex() > 0 && isOnDuty(superiorShippedAt) && isOn()) {
+            claims.renew(archive(settings), term);
+            claimsSeenAt = now;
+        }
+        return PAUSE.dividedBy(3);
+    }
+
     /** Returns the pause before the next step, which is none while it works off a backlog. */
-    private Duration shipLog(ArchiveConfig settings) {
+    private Duration shipLog(ArchiveConfig settings, Claims.Standing standing, Ledger ledger) {
         if (firstMillis == 0) {
             firstMillis = store.appliedIndex() == 0 ? 0 : store.appliedMillis();
         }
         LogId applied = applyLag.applied();
         // A restored store does not wait for its first entry, so its checkpoint goes up while the other nodes copy it.
-        boolean isEmpty = store.appliedIndex() == 0 && store.restoredAtMillis() == 0;
-        if (isEmpty || !isOnDuty(superiorShippedAt) || !isOn()) {
+        boolean mayShip =
+                store.appliedIndex() == 0 ? store.restoredAtMillis() != 0 : standing.allows(applied.getTerm());
+        if (!mayShip || !isOnDuty(superiorShippedAt) || !isOn()) {
             shipper = null;
             needsCheckpoint = false;
             return PAUSE;
         }
         LogShipper current = shipper;
-        if (current == null || current.isCutOff(applied)) {
-            current = LogShipper.resume(archive(settings), engine, applied, bytesSinceLook::addAndGet);
+        if (current == null || current.isCutOff(applied, standing)) {
+            current = LogShipper.resume(archive(settings), engine, applied, standing, bytesSinceLook::addAndGet);
             shipper = current;
             needsCheckpoint = current == null;
         }
@@ -193,16 +211,19 @@ public final class Archiver implements AutoCloseable {
             shipper = null; // Another node may move the archive's end before this one reaches it again.
             throw e;
         }
-        announceOnceReceipted(current.end(), progress);
+        announceOnceReceipted(current.end(), progress, ledger);
         return !current.end().equals(before) && progress.covered() < applied.getIndex() ? Duration.ZERO : PAUSE;
     }
 
     /** The next segment does not wait for this, and its receipt stands in for one that is slow or fails. */
-    private void announceOnceReceipted(Piece end, Progress progress) {
+    private void announceOnceReceipted(Piece end, Progress progress, Ledger ledger) {
         if (receiptSlots.tryAcquire()) {
             Engine.THREADS.execute(() -> {
                 try {
-                    receipts.leave(DataDirectory.name(directory.cluster()), end);
+                    long filesKeptFrom = ledger.restoredAtMillis() == 0 || Takeover.isRecorded(ledger)
+                            ? BackupHolds.horizon(ledger)
+                            : 0;
+                    receipts.leave(DataDirectory.name(directory.cluster()), end, filesKeptFrom);
                     announce(progress);
                 } catch (RuntimeException e) {
                     complain(e);
@@ -213,7 +234,8 @@ public final class Archiver implements AutoCloseable {
         }
     }
 
-    private Duration shipCheckpoint(ArchiveConfig settings, Predicate<String> isReplaced) throws IOException {
+    private Duration shipCheckpoint(ArchiveConfig settings, Claims.Standing standing, Predicate<String> isReplaced)
+            throws IOException {
         long now = store.appliedMillis();
         boolean mayBeDue = bytesSinceLook.get() >= settings.checkpointBytes() / LOOKS_PER_CHECKPOINT
                 || now - lookedAtMillis >= settings.retention().toMillis() / 2 / LOOKS_PER_CHECKPOINT;
@@ -223,17 +245,20 @@ public final class Archiver implements AutoCloseable {
         }
         Archive archive = archive(settings);
         CheckpointShipper checkpoints = new CheckpointShipper(
-                settings, archive, store, engine, directory.store().resolve("shipping"));
+                settings, archive, standing, store, engine, directory.store().resolve("shipping"));
         // The other thread may have asked for a checkpoint just before the last one was stored.
-        if (isNeeded ? LogShipper.resume(archive, engine, applyLag.applied(), _ -> {}) == null : checkpoints.isDue()) {
-            checkpoints.ship();
+        if (isNeeded
+                ? LogShipper.resume(archive, engine, applyLag.applied(), standing, _ -> {}) == null
+                : checkpoints.isDue()) {
+            checkpoints.ship(isReplaced);
             // Time that the ledger jumped over does not count, or wrong clocks would erase every earlier restore point.
             long keepFrom = now
                     - settings.retention().toMillis()
                     - Standstills.millisWithin(store.rows(), settings.retention(), now);
             Pruner.prune(archive, keepFrom);
-            // A first checkpoint has the time of the restore point, and the operator may yet choose another.
-            if (store.restoredAtMillis() <= keepFrom) {
+            // A first checkpoint has the time of the restore point, and the operator may yet choose another. A cluster
+            // that began empty has replaced none, and the one that has may still need their files.
+            if (store.restoredAtMillis() != 0 && store.appliedIndex() > 0 && store.restoredAtMillis() <= keepFrom) {
                 Pruner.pruneReplaced(archive, keepFrom, isReplaced);
             }
         }

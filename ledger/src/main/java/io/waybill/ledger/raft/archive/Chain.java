@@ -39,7 +39,7 @@ record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later)
 
     private static Chain among(Predicate<Checkpoint> mayBegin, long untilMillis, Archive archive, MarkStore marks) {
         // A cluster that still runs writes a receipt after its piece, so the receipts are read first.
-        Optional<Piece> receipted = Receipts.last(marks, archive.cluster());
+        Optional<Piece> receipted = Receipts.last(marks, archive.cluster()).map(Receipts.Receipt::piece);
         List<Checkpoint> all = archive.checkpoints();
         checkArgument(!all.isEmpty(), "The archive has no checkpoint of cluster %s", archive.cluster());
         List<Checkpoint> early = all.stream().filter(mayBegin).toList();
@@ -67,7 +67,34 @@ record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later)
                                     Instant.ofEpochMilli(stored.timeMillis()),
                                     remedy(end)));
         }
+        requireOneHistoryInEachTerm(bases.getFirst(), log, untilMillis, archive);
         return walk(bases, log, untilMillis, archive);
+    }
+
+    /** The ledger's time at the end of the last piece. */
+    long endMillis() {
+        return segments.isEmpty() ? checkpoint.timeMillis() : segments.getLast().timeMillis();
+    }
+
+    /**
+     * Machines that go back with their memory hold no election, so no {@link Claims claim} stops them. They show all the same,
+     * since in one history each entry has one time, and no later entry has an earlier one.
+     */
+    private static void requireOneHistoryInEachTerm(Piece base, List<Segment> log, long untilMillis, Archive archive) {
+        Piece before = base;
+        for (int i = 1; i < log.size() && before.timeMillis() < untilMillis; i++) {
+            Segment one = log.get(i - 1);
+            Segment next = log.get(i);
+            boolean disagree = one.last().equals(next.last())
+                    ? one.timeMillis() != next.timeMillis()
+                    : one.last().getTerm() == next.last().getTerm() && one.timeMillis() > next.timeMillis();
+            if (disagree) {
+                throw new DamagedArchiveException(
+                        "The archive holds two histories, one with %s and one with %s. Move the pieces of one out of it.%s"
+                                .formatted(archive.path(one.name()), archive.path(next.name()), remedy(before)));
+            }
+            before = one;
+        }
     }
 
     private static Chain walk(List<Checkpoint> checkpoints, List<Segment> log, long untilMillis, Archive archive) {

@@ -25,6 +25,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
@@ -34,11 +35,16 @@ import org.slf4j.LoggerFactory;
  * Copies this node's store into the archive, less the files that the newest checkpoint there already has. It runs on a
  * thread of its own, so the log is shipped meanwhile.
  *
+ * <p>No commit is archived before a cluster's first checkpoint. So a restored cluster's borrows the files that it was made
+ * from, in the folders of the clusters that it replaced. Its second uploads them, after which those folders can go in time.
+ *
  * @param draft a directory on the store's disk, which holds the checkpoint's hard links while they are uploaded
  */
-record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Engine engine, Path draft) {
+record CheckpointShipper(
+        ArchiveConfig config, Archive archive, Claims.Standing standing, Store store, Engine engine, Path draft) {
 
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointShipper.class);
+    private static final int READS_AT_ONCE = 16;
     private static final int UPLOADS_AT_ONCE = 4;
     /** Nothing is archived, and so no expiry is confirmed, until the first checkpoint is stored. */
     private static final int FIRST_UPLOADS_AT_ONCE = 16;
@@ -57,10 +63,10 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
                         >= config.checkpointBytes();
     }
 
-    void ship() throws IOException {
+    void ship(Predicate<String> isReplaced) throws IOException {
         Disk.delete(draft);
         try {
-            upload();
+            upload(isReplaced);
         } catch (DamageException e) {
             store.checkBlocks(); // This halts the node, whose store has the same files.
             throw e;
@@ -69,14 +75,20 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
         }
     }
 
-    private void upload() throws IOException {
+    private void upload(Predicate<String> isReplaced) throws IOException {
         List<Checkpoint> earlier = archive.checkpoints();
-        Map<String, StoredFile> reusable = earlier.isEmpty() ? Map.of() : intactFilesOf(earlier.getLast());
         store.checkpoint(draft);
+        Map<String, StoredFile> reusable = intactAmong(
+                earlier.isEmpty()
+                        ? borrowable(isReplaced)
+                        : filesOf(archive, earlier.getLast()).stream()
+                                .filter(file -> !file.isBorrowed())
+                                .toList());
         Entry last = Backups.lastEntry(draft);
         long index = last.index() == 0 ? Checkpoints.RESTORED_INDEX : last.index();
         LogId id = new LogId(index, engine.termAt(index));
         checkState(id.getTerm() != 0, "The log has dropped entry %s meanwhile", index);
+        checkState(last.index() == 0 || standing.allows(id.getTerm()), "Term %s has no claim yet", id.getTerm());
         Checkpoint checkpoint = new Checkpoint(id, last.timeMillis(), new SecureRandom().nextLong(1L << 48));
         archive.register();
         int atOnce = earlier.isEmpty() ? FIRST_UPLOADS_AT_ONCE : UPLOADS_AT_ONCE;
@@ -95,8 +107,8 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
         try (InputStream in = Files.newInputStream(path)) {
             String name = path.getFileName().toString();
             String identity = Checkpoints.identify(path).getChecksum();
-            StoredFile stored = reusable.get(name);
-            if (Disk.isTable(path) && stored != null && stored.identity().equals(identity)) {
+            StoredFile stored = reusable.get(identity);
+            if (Disk.isTable(path) && stored != null && stored.name().equals(name)) {
                 return stored;
             }
             CheckpointCheck.blocks(path);
@@ -112,16 +124,40 @@ record CheckpointShipper(ArchiveConfig config, Archive archive, Store store, Eng
         }
     }
 
-    /** By name. A file that has vanished from the archive is left out, so the next checkpoint mends the loss. */
-    private Map<String, StoredFile> intactFilesOf(Checkpoint checkpoint) {
-        Set<String> chunks = Set.copyOf(archive.list(StoredFile.FOLDER));
+    /** Only a replaced cluster lends its files, since one that runs would prune them. The newest come last. */
+    private List<StoredFile> borrowable(Predicate<String> isReplaced) {
+        return Archive.allIn(archive.storage()).stream()
+                .filter(lender -> store.restoredAtMillis() != 0 && isReplaced.test(lender.cluster()))
+                .flatMap(lender -> lender.checkpoints().stream()
+                        .gather(Gatherers.mapConcurrent(READS_AT_ONCE, checkpoint -> filesOf(lender, checkpoint)))
+                        .flatMap(List::stream)
+                        .map(file -> file.borrowedFrom(lender)))
+                .distinct()
+                .toList();
+    }
+
+    /** By identity. A file that has vanished from the archive is left out, so the next checkpoint mends the loss. */
+    private Map<String, StoredFile> intactAmong(List<StoredFile> files) {
+        List<StoredFile> wanted = files.stream()
+                .filter(file -> Files.exists(draft.resolve(file.name())))
+                .toList();
+        Set<String> chunks = wanted.stream()
+                .map(file -> archive.path(file.folder()))
+                .distinct()
+                .gather(Gatherers.mapConcurrent(READS_AT_ONCE, archive.storage()::list))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        return wanted.stream()
+                .filter(file -> file.chunks().stream().map(archive::path).allMatch(chunks::contains))
+                .collect(Collectors.toMap(StoredFile::identity, file -> file, (_, newer) -> newer));
+    }
+
+    private static List<StoredFile> filesOf(Archive owner, Checkpoint checkpoint) {
         try {
-            return archive.filesOf(checkpoint).stream()
-                    .filter(file -> chunks.containsAll(file.chunks()))
-                    .collect(Collectors.toMap(StoredFile::name, file -> file));
+            return owner.filesOf(checkpoint);
         } catch (DamagedArchiveException e) {
-            LOG.warn("The next checkpoint is uploaded whole. {}", e.getMessage());
-            return Map.of();
+            LOG.warn("The next checkpoint does without this one's files. {}", e.getMessage());
+            return List.of();
         }
     }
 }

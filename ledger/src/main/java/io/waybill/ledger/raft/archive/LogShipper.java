@@ -44,8 +44,9 @@ final class LogShipper {
      * Finds the last piece from which this node's log goes on, or returns null if it needs a new checkpoint for that. A
      * segment is preferred to a later checkpoint, so that the times between the two can be restored.
      */
-    static @Nullable LogShipper resume(Archive archive, Engine engine, LogId applied, LongConsumer onShippedBytes) {
-        Predicate<Piece> isOfThisLog = piece -> mayGoOnFrom(piece.last(), engine, applied);
+    static @Nullable LogShipper resume(
+            Archive archive, Engine engine, LogId applied, Claims.Standing standing, LongConsumer onShippedBytes) {
+        Predicate<Piece> isOfThisLog = piece -> mayGoOnFrom(piece.last(), engine, applied, standing);
         Optional<? extends Piece> end = Optional.empty();
         long first = Segment.folderOf(engine.firstIndex() - 1);
         for (long folder = Segment.folderOf(applied.getIndex()) + 1; folder >= first && end.isEmpty(); folder--) {
@@ -61,8 +62,10 @@ final class LogShipper {
     }
 
     /** Of an entry that this node has yet to reach, it can tell only later. */
-    private static boolean mayGoOnFrom(LogId entry, Engine engine, LogId applied) {
-        return entry.compareTo(applied) >= 0 || (entry.getIndex() + 1 >= engine.firstIndex() && engine.holds(entry));
+    private static boolean mayGoOnFrom(LogId entry, Engine engine, LogId applied, Claims.Standing standing) {
+        return entry.getTerm() > standing.foreignTerm()
+                && (entry.compareTo(applied) >= 0
+                        || (entry.getIndex() + 1 >= engine.firstIndex() && engine.holds(entry)));
     }
 
     Piece end() {
@@ -70,8 +73,8 @@ final class LogShipper {
     }
 
     /** Whether the log has dropped the entry that is to be read next, or took another course after all disks went back. */
-    boolean isCutOff(LogId applied) {
-        return !mayGoOnFrom(read, engine, applied);
+    boolean isCutOff(LogId applied, Claims.Standing standing) {
+        return !mayGoOnFrom(read, engine, applied, standing);
     }
 
     /** Writes at most one segment. Ticks alone wait until they fill one or their term ends, so an idle cluster stays idle. */

@@ -34,6 +34,9 @@ final class Pruner {
             delete(
                     archive,
                     archive.segmentsBetween(from, all.get(base).last().getIndex()).stream()
+                            // After all disks went back, a later term's segments can have lower indexes.
+                            .filter(segment ->
+                                    segment.last().compareTo(all.get(base).last()) <= 0)
                             .map(Piece::name));
             delete(archive, all.subList(0, base).stream().map(Piece::name));
         }
@@ -48,17 +51,26 @@ final class Pruner {
                                 !needed.contains(chunk) && StoredFile.isChunkFromBefore(chunk, keepFromMillis)));
     }
 
-    /** Deletes the folders of replaced clusters, once their successor's own archive reaches back to a time. */
+    /** Deletes the folders of replaced clusters, once their successor's own archive reaches back to a time and borrows no file. */
     static void pruneReplaced(Archive successor, long keepFromMillis, Predicate<String> isReplaced) {
         if (successor.checkpoints().stream().allMatch(it -> it.timeMillis() > keepFromMillis)) {
             return;
         }
         for (Archive other : Archive.allIn(successor.storage())) {
-            if (!other.equals(successor) && isReplaced.test(other.cluster()) && endsBefore(other, keepFromMillis)) {
+            if (!other.equals(successor)
+                    && isReplaced.test(other.cluster())
+                    && endsBefore(other, keepFromMillis)
+                    && !borrows(successor)) {
                 delete(other, other.list("").stream());
                 other.unregister();
             }
         }
+    }
+
+    private static boolean borrows(Archive archive) {
+        return archive.checkpoints().stream()
+                .flatMap(checkpoint -> archive.filesOf(checkpoint).stream())
+                .anyMatch(StoredFile::isBorrowed);
     }
 
     private static boolean endsBefore(Archive archive, long millis) {

@@ -44,6 +44,8 @@ public final class Restore {
 
     private final Archive archive;
     private final MarkStore marks;
+    private final List<String> successors;
+    private final boolean isDrill;
     private final long untilMillis;
     private final Consumer<String> progress;
     private final RateLimiter reports = RateLimiter.create(0.5);
@@ -59,14 +61,23 @@ public final class Restore {
         void restored(Rows rows, long timeMillis);
     }
 
-    /** Plans the restore, and refuses a gap or a lost end before anything is downloaded. */
-    public Restore(MarkStore storage, MarkStore marks, RestoreRequest request, Predicate<String> isReplaced) {
+    /**
+     * Plans the restore, and refuses a gap, a lost end or too early a time before anything is downloaded.
+     *
+     * @param successorsOf finds the clusters that have replaced the one with an id, one after the other
+     */
+    public Restore(
+            MarkStore storage, MarkStore marks, RestoreRequest request, Function<String, List<String>> successorsOf) {
         Instant until = request.until();
-        this.archive = choose(storage, request.cluster(), isReplaced);
+        this.archive =
+                choose(storage, request.cluster(), id -> !successorsOf.apply(id).isEmpty());
+        this.successors = successorsOf.apply(archive.cluster());
+        this.isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
         this.untilMillis = until == null ? Long.MAX_VALUE : until.toEpochMilli();
         this.progress = request.progress();
         this.marks = marks;
         this.chain = Chain.to(untilMillis, archive, marks);
+        requireFilesKept();
     }
 
     /** The id of the cluster that is restored. */
@@ -81,12 +92,42 @@ public final class Restore {
     public void into(Path directory, Runnable fence, Observer observer) {
         Backups.restore(directory, this::download, store -> {
             replay(store);
+            requireFilesKept(); // A cluster that still runs has gone on deleting.
             fence.run();
             chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
             showDropped(store.appliedIndex(), observer);
+            successors.forEach(successor -> progress.accept(
+                    "Cluster %s had replaced this one. Whatever it committed is left out, and is not in the report."
+                            .formatted(successor)));
             observer.restored(store.rows(), store.appliedMillis());
         });
+    }
+
+    /** Otherwise it would fence a sound cluster for one whose tables lack files. A drill fences nobody, and shows which do. */
+    private void requireFilesKept() {
+        if (isDrill) {
+            return;
+        }
+        // A cluster's own deletions never reach what is live at its archive's end, however old that is.
+        Receipts.last(marks, cluster())
+                .filter(receipt -> untilMillis < receipt.piece().timeMillis())
+                .ifPresent(receipt -> requireFilesKept(cluster(), receipt, untilMillis));
+        for (String successor : successors) {
+            Receipts.last(marks, successor)
+                    .ifPresent(
+                            receipt -> requireFilesKept(successor, receipt, Math.min(untilMillis, chain.endMillis())));
+        }
+    }
+
+    private static void requireFilesKept(String cluster, Receipts.Receipt receipt, long pointMillis) {
+        checkArgument(
+                pointMillis >= receipt.filesKeptFromMillis(),
+                "Tables may lack files at %s. By its archive.retention, cluster %s has kept them only from %s on."
+                        + " To go back all the same, restore with --drill, see which tables load, and then take over",
+                Instant.ofEpochMilli(pointMillis),
+                cluster,
+                Instant.ofEpochMilli(receipt.filesKeptFromMillis()));
     }
 
     /**

@@ -38,6 +38,15 @@ record StoredFile(String name, long bytes, String identity, String folder) {
         return file;
     }
 
+    /** The line with which another cluster names this file of a lender's. */
+    StoredFile borrowedFrom(Archive lender) {
+        return new StoredFile(name, bytes, identity, lender.nameFromElsewhere(folder));
+    }
+
+    boolean isBorrowed() {
+        return Archive.isElsewhere(folder);
+    }
+
     void pack(Packer out) {
         out.text(name).number(bytes).text(identity).text(folder);
     }

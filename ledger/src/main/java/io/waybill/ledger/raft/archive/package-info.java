@@ -6,7 +6,7 @@
  *
  * <ul>
  *   <li>Only what is committed is written, in its cluster's own folder and under a name that determines its bytes. So a
- *       second shipper, a replaced cluster or a late write can only repeat what is true.
+ *       second shipper, a replaced cluster or a late write can only repeat what is true. Claims keep that so if the log forks.
  *   <li>A segment is written only after the segment or checkpoint that it follows, and a checkpoint's manifest only after
  *       its files. So the archive's end can always be restored, and a gap before it is damage.
  *   <li>A node prunes only after it has stored a checkpoint, and only what precedes one that is older than the retention.
