@@ -138,10 +138,6 @@ final class Operator {
                 .filter(seen::add)
                 .forEach(table -> unused.addAll(world.lake.reachedBy(table)));
         truth.now().tables().values().forEach(table -> unused.removeAll(world.lake.reachedBy(table)));
-        // A broken snapshot stays in a table that has a sink's commit, as docs/reference/limits.md says, so loads would
-        // name its
-        // files.
-        seen.stream().filter(this::hasASinksCommit).forEach(table -> unused.removeAll(world.lake.reachedBy(table)));
         double share = scheduler.pick(List.of(0.05, 0.3, 1.0));
         scheduler.trace("an engine deletes unused files, each with chance " + share);
         world.coverage.add("engine's clean-up");
@@ -164,11 +160,6 @@ final class Operator {
         return file.metadata().snapshots().stream()
                 .map(Snapshot::parentId)
                 .anyMatch(id -> id != null && file.metadata().snapshot(id) == null);
-    }
-
-    private boolean hasASinksCommit(Version table) {
-        return table.metadata().snapshots().stream()
-                .anyMatch(snapshot -> snapshot.summary().containsKey("flink.job-id"));
     }
 
     private boolean isHeld(Backup backup) {
