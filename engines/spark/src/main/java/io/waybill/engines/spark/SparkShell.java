@@ -1,16 +1,22 @@
 package io.waybill.engines.spark;
 
 import io.waybill.engines.shell.Shell;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.types.DataTypes;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
  * Spark, configured by system properties. Its SQL has no streams, so two statements are added: {@code STREAM source
- * target checkpoint} starts copying a table, one file a batch, and {@code DRAIN} finishes every stream.
+ * target checkpoint} starts copying a table, one file a batch, and {@code DRAIN} finishes every stream. The
+ * function {@code gate(path)} holds a statement in mid-work: it is 1, once a test has opened the gate in that directory.
  */
 public final class SparkShell {
     private static final List<StreamingQuery> STREAMS = new ArrayList<>();
@@ -24,6 +30,7 @@ public final class SparkShell {
                 .config("spark.ui.enabled", false)
                 .config("spark.sql.shuffle.partitions", 2)
                 .getOrCreate();
+        spark.udf().register("gate", (UDF1<String, Integer>) SparkShell::pass, DataTypes.IntegerType);
         Shell.serve(statement -> {
             String[] words = statement.split(" ", -1);
             switch (words[0]) {
@@ -37,6 +44,14 @@ public final class SparkShell {
             }
             return List.of();
         });
+    }
+
+    private static int pass(String gate) throws IOException, InterruptedException {
+        Files.writeString(Path.of(gate, "reached"), "");
+        while (Files.notExists(Path.of(gate, "open"))) {
+            Thread.sleep(20);
+        }
+        return 1;
     }
 
     private static void stream(SparkSession spark, String source, String target, String checkpoint)
