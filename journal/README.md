@@ -57,6 +57,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Turns](turns.md)
 - [Turns that help](turns-that-help.md)
 - [Turns beside appends](turns-beside-appends.md)
+- [Turns for those who return](turns-for-those-who-return.md)
 - [Strict, turns, rebase and both, on the same traffic](hot-table-measurements.md)
 
 ## History and deleting files

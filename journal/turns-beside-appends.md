@@ -1,5 +1,7 @@
 # Turns beside appends
 
+[turns-for-those-who-return.md](turns-for-those-who-return.md) has since removed the forecast, and has what is left now.
+
 ## The problem
 
 At the peak, the only commits that gave up were stock row deltas on the busiest ordinary tables. `workloads/strict-beside-appends.json` shows it in 70 s:

@@ -115,19 +115,14 @@ public final class Catalog {
     /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
     public Catalog(Ledger ledger, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
         this.warehouse = new Warehouse(
-                io,
-                settings.warehouses(),
-                settings.checkDataFiles(),
-                new Parallel(platform),
-                ledger::mayDeleteFiles,
-                platform::nanoTime);
+                io, settings.warehouses(), settings.checkDataFiles(), new Parallel(platform), ledger::mayDeleteFiles);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
         this.ledger = ledger;
         this.memory = new WorkingMemory(settings.workingBytes());
         this.decider = new Decider(ledger, settings.maxInFlight(), new Waits(platform));
         this.lender = new Lender(platform, toOwner);
         this.borrower = new Borrower(ledger, platform, toOwner);
-        Turns turns = new Turns(ledger, borrower, platform, warehouse::typicalRead);
+        Turns turns = new Turns(ledger, borrower, platform);
         this.pipeline = new Pipeline(ledger, manifests, turns, borrower, platform, settings.cacheBytes() * 2 / 3);
         this.checks = new TableChecks(ledger, pipeline, manifests, memory, new Waits(platform));
         this.writes = new TableWrites(ledger, decider, pipeline, manifests, checks, platform.random());

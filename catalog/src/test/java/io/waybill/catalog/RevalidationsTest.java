@@ -1,6 +1,5 @@
 package io.waybill.catalog;
 
-import static java.util.concurrent.CompletableFuture.runAsync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,7 +8,6 @@ import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.turns.Writer;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileMetadata;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,133 +15,171 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Turns for writers that may read the list of each snapshot that has overtaken them, at 80 ms a list. */
 class RevalidationsTest extends OnOneTable {
-    private static final Duration READ = Duration.ofMillis(40);
+    private static final Duration EACH_LIST = Duration.ofMillis(80);
     private static final Duration OWN_WORK = Duration.ofMillis(300);
+    private static final Duration BACKOFF = Duration.ofMillis(100);
+    private static final int ICEBERGS_ATTEMPTS = 5;
+    private static final int GAVE_UP = -1;
 
     private final ManualClock clock = new ManualClock();
     private final Turns turns =
-            new Turns(catalog.ledger, new Borrower(catalog.ledger, clock, _ -> Reply.noContent()), clock, () -> READ);
+            new Turns(catalog.ledger, new Borrower(catalog.ledger, clock, _ -> Reply.noContent()), clock);
     private long snapshotIds;
 
     @BeforeEach
     void fill() {
-        append(1);
+        append();
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 15, 55})
-    void validatingWritersLandAtTheirSecondAttemptOneAfterAnother(int overtakers) {
-        for (int i = 0; i < 3; i++) {
-            Statement overwrite = loser(true, overtakers);
-
-            assertThat(overwrite.attempt(overtakers)).isTrue();
+    @CsvSource({"0, 3, 2", "4, 1, 2", "15, 1, 3", "15, 3, 3", "45, 1, 3"})
+    void writersThatKeepUpWithTheirTableLandOneAfterAnother(int lists, int morePerSecond, int attempts) {
+        for (int i = 0; i < 10; i++) {
+            assertThat(new Statement(lists, morePerSecond).commit()).isEqualTo(attempts);
         }
-    }
-
-    @Test
-    void aWriterWithTooMuchToReadForAnyTurnStallsNobody() {
-        Statement overwrite = loser(true, 60);
-
-        for (int i = 0; i < 3; i++) {
-            assertThat(overwrite.load()).as("has a turn").isFalse();
-            assertThat(overwrite.finish(10)).isFalse();
-        }
-    }
-
-    @Test
-    void aWriterThatShowsThatItSkipsAppendsLandsBehindAnyNumberOfThem() {
-        Statement rowDelta = loser(false, 60);
-
-        assertThat(rowDelta.attempt(60)).isFalse();
-        assertThat(rowDelta.attempt(60)).isTrue();
     }
 
     @ParameterizedTest
-    @CsvSource({"3, 4", "8, 3", "15, 3"})
-    void writersThatAbandonTheirTurnsDoNotStarveOneThatSkipsAppends(int overtakers, int attempts) {
-        int abandoned = 0;
-        while (abandoned < 10 && loser(true, overtakers).load()) {
+    @CsvSource({"60, 1", "15, 8", "10, 15", "10, 60"})
+    void aWriterThatNeedsTooLongOrFallsBehindStallsNobody(int lists, int morePerSecond) {
+        Statement overwrite = new Statement(lists, morePerSecond);
+
+        assertThat(overwrite.commit()).isEqualTo(GAVE_UP);
+        assertThat(overwrite.turnsGiven).isZero();
+    }
+
+    /** Its first attempt looks like that of a writer which skips appends. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 60})
+    void aWriterThatFallsBehindFromNothingGetsOneTurn(int morePerSecond) {
+        Statement overwrite = new Statement(0, morePerSecond);
+
+        assertThat(overwrite.commit()).isEqualTo(GAVE_UP);
+        assertThat(overwrite.turnsGiven).isOne();
+    }
+
+    @Test
+    void aWriterThatSkipsAppendsLandsAtItsSecondAttempt() {
+        assertThat(new Statement(0, 0).commit()).isEqualTo(2);
+    }
+
+    @Test
+    void abandonedFirstTurnsTakeAHundredthOfATablesTimeAndCostOthersOneAttempt() {
+        long began = clock.nanoTime();
+        Duration stalled = Duration.ZERO;
+        while (clock.nanoTime() - began < Duration.ofSeconds(950).toNanos()) {
+            stalled = stalled.plus(loser(0).load() ? abandonTurnBesideAnAppend() : Duration.ZERO);
+        }
+
+        assertThat(stalled).isBetween(Duration.ofSeconds(10), Duration.ofSeconds(14));
+        assertThat(new Statement(0, 0).commit()).isEqualTo(3);
+    }
+
+    @Test
+    void firstTurnsThatWereOverrunAreNotForgiven() {
+        for (int i = 0; i < 4; i++) {
+            Statement overwrite = new Statement(0, 15);
+            overwrite.attempt();
+            assertThat(overwrite.load()).as("has a turn").isTrue();
             abandonTurnBesideAnAppend();
-            abandoned++;
+            assertThat(overwrite.finish()).isFalse();
         }
-        assertThat(abandoned).isBetween(1, 4);
-        Statement rowDelta = loser(false, overtakers);
 
-        for (int attempt = 2; attempt < attempts; attempt++) {
-            assertThat(rowDelta.attempt(overtakers)).isFalse();
+        assertThat(loser(0).load()).as("has a turn").isFalse();
+    }
+
+    @Test
+    void aWriterThatBecomesSlowBetweenItsAttemptsStillLands() {
+        Statement rowDelta = new Statement(0, 0);
+        rowDelta.attempt();
+        rowDelta.beforeSending = () -> clock.advance(Duration.ofSeconds(2));
+
+        assertThat(Stream.generate(rowDelta::attempt).limit(3)).containsExactly(false, false, true);
+    }
+
+    @Test
+    void aCommitThatHasLandedLeavesNoTurnForItsClientsReaders() {
+        Statement rowDelta = loser(0);
+        // This attempt's load slipped past while a reader's waited for the turn.
+        assertThat(rowDelta.finish()).isFalse();
+        assertThat(rowDelta.attempt()).isTrue();
+
+        assertThat(Stream.generate(rowDelta::load).limit(3)).containsOnly(false);
+    }
+
+    /** They all come from one client, as a Trino cluster's do. */
+    @Test
+    void longValidationsThatFindAConflictAtTheirFirstRetryStallNobody() {
+        for (int i = 0; i < 10; i++) {
+            assertThat(loser(15).load()).as("has a turn").isFalse();
         }
-        assertThat(rowDelta.attempt(overtakers)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {15, 45})
+    void aValidLongValidationLandsSoonAfterAnotherWasAbandoned(int lists) {
+        abandonLongTurn(lists);
+
+        assertThat(new Statement(lists, 1).commit()).isEqualTo(3);
+    }
+
+    @Test
+    void longTurnsThatAreAbandonedInARowBarOnlyLongOnesAndForUnderAMinute() {
+        abandonLongTurn(30);
+        abandonLongTurn(30);
+
+        Statement barred = loser(15);
+        barred.attempt();
+        assertThat(barred.load()).as("has a turn").isFalse();
+        assertThat(new Statement(0, 0).commit()).isEqualTo(2);
+        clock.advance(Duration.ofSeconds(50));
+        assertThat(new Statement(30, 1).commit()).isEqualTo(3);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anotherThreadsLoadDoesNotMakeASlowValidationLookQuick(boolean takesItsTurn) {
-        Statement overwrite = loser(true, 70);
+        Statement overwrite = loser(70);
         if (takesItsTurn) {
             // The retry's own load is then taken for the one that follows this commit.
-            try (Turns.Pass other =
-                    turns.pass(List.of(NAME), new Writer("writer" + overwrite.id, -2L, false, null), false)) {
+            try (Turns.Pass other = turns.pass(List.of(NAME), new Writer("writer", -2L, false, false), false)) {
                 other.used();
             }
         }
         overwrite.beforeSending = overwrite::load;
 
-        assertThat(overwrite.attempt(10)).isFalse();
+        assertThat(overwrite.attempt()).isFalse();
         assertThat(overwrite.load()).as("has a turn").isFalse();
     }
 
-    @Test
-    void aSlowWriterThatSkipsAppendsLandsAtItsThirdAttemptThoughLongTurnsAreUsedUp() {
-        loser(true, 15).load();
-        abandonTurnBesideAnAppend();
-        Statement rowDelta = new Statement(false);
-        rowDelta.beforeSending = () -> clock.advance(Duration.ofSeconds(2));
-
-        assertThat(Stream.generate(() -> rowDelta.attempt(8)).limit(3)).containsExactly(false, false, true);
-    }
-
-    @Test
-    void abandonedLongTurnsTakeAHundredthOfATablesTime() {
-        assertThat(loser(true, 15).load()).isTrue();
-        Duration stall = abandonTurnBesideAnAppend();
-
-        clock.advance(stall.multipliedBy(80));
-        assertThat(loser(true, 15).load()).as("has a long turn").isFalse();
-        assertThat(loser(true, 3).attempt(3)).as("lands in a short one").isTrue();
-        clock.advance(stall.multipliedBy(20));
-        assertThat(loser(true, 15).attempt(15)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail("Nothing in its request tells it from a validation that will fail and abandon its turn")
-    void aValidLongValidationLandsSoonAfterAnotherWasAbandoned() {
-        loser(true, 15).load();
-        abandonTurnBesideAnAppend();
-
-        assertThat(loser(true, 15).attempt(15)).isTrue();
-    }
-
-    @Test
-    void aTurnAllowsForTheCommitsThatLandWhileItsLoadWaits() {
-        Statement overwrite = loser(true, 1);
-        Turns.Pass running = turns.pass(List.of(NAME), appender(), false);
-        var load = runAsync(overwrite::load, clock);
-        await().atMost(Duration.ofMinutes(1)).until(() -> clock.runningTimers() == 1);
-
-        append(30);
-        running.close();
-        load.join();
-
-        assertThat(overwrite.finish(1)).isTrue();
-    }
-
+    /** Other libraries draw a new snapshot id for each attempt, so a client's second loss is all that shows a retry. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeTimesItsReadsAndAllowsForThemOnlyWithIcebergsJavaLibrary(boolean isJava) {
+    void aNewSnapshotIsANewCommitOnlyWithIcebergsJavaLibrary(boolean isJava) {
+        List<String> requests = List.of(rowDelta(isJava), rowDelta(isJava));
+        append();
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        Catalog node = new Catalog(catalog.ledger, catalog.io, settings, clock, _ -> Reply.noContent());
+        Runnable load = () -> node.handle(
+                catalog.request(Operation.LOAD_TABLE, NAME.name(), "", catalog.caller("writer", null, null)));
+
+        for (String request : requests) {
+            load.run();
+            clock.advance(Duration.ofSeconds(2));
+            Caller writer = catalog.caller("writer", catalog.newKey(), null);
+            assertThat(node.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), request, writer))
+                            .status())
+                    .isEqualTo(409);
+        }
+        load.run();
+
+        assertThat(clock.runningTimers()).as("turns under way").isEqualTo(isJava ? 0 : 1);
+    }
+
+    private String rowDelta(boolean isJava) {
         var rowDelta = Prepared.of(
                         table,
                         it -> it.newRowDelta()
@@ -158,24 +194,20 @@ class RevalidationsTest extends OnOneTable {
         if (!isJava) {
             snapshotIn(rowDelta).withObjectProperty("summary").remove("iceberg-version");
         }
-        append(30);
-        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
-        Catalog node = new Catalog(catalog.ledger, catalog.io, settings, clock, _ -> Reply.noContent());
-        catalog.beforeRead = location -> clock.advance(location.contains("/snap-") ? READ : Duration.ZERO);
-        Caller writer = catalog.caller("writer", catalog.newKey(), null);
-
-        Reply lost = node.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), rowDelta.toString(), writer));
-        node.handle(catalog.request(Operation.LOAD_TABLE, NAME.name(), "", writer));
-        clock.advance(Duration.ofSeconds(2));
-
-        assertThat(lost.status()).isEqualTo(409);
-        assertThat(clock.runningTimers()).as("turns under way").isEqualTo(isJava ? 1 : 0);
+        return rowDelta.toString();
     }
 
-    private Statement loser(boolean readsAppends, int overtakers) {
-        Statement statement = new Statement(readsAppends);
-        assertThat(statement.attempt(overtakers)).isFalse();
+    private Statement loser(int lists) {
+        Statement statement = new Statement(lists, 1);
+        assertThat(statement.attempt()).isFalse();
         return statement;
+    }
+
+    private void abandonLongTurn(int lists) {
+        Statement statement = loser(lists);
+        assertThat(statement.attempt()).isFalse();
+        assertThat(statement.load()).as("has a turn").isTrue();
+        assertThat(abandonTurnBesideAnAppend()).isGreaterThan(Duration.ofSeconds(1));
     }
 
     /** Returns how long the append waited. */
@@ -192,48 +224,59 @@ class RevalidationsTest extends OnOneTable {
     }
 
     private static Writer appender() {
-        return new Writer("appender", -1L, true, null);
+        return new Writer("appender", -1L, true, false);
     }
 
-    private void append(int count) {
-        IntStream.range(0, count)
-                .forEach(_ -> assertThat(call(Operation.APPEND, appendOf(Lake.file(table)))
-                                .status())
-                        .isEqualTo(200));
+    private void append() {
+        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(200);
         table.refresh();
     }
 
-    /** A model of one commit of Iceberg's Java library, on a table so busy that it can land only in a turn. */
+    /** A model of one commit of Iceberg's Java library, which can land only in a turn. */
     private final class Statement {
-        private final long id = ++snapshotIds;
-        private final long start = table.currentSnapshot().sequenceNumber();
-        private final boolean readsAppends;
+        private final Writer writer = new Writer("writer", ++snapshotIds, false, true);
+        private final long startNanos = clock.nanoTime();
+        private final int lists;
+        private final int morePerSecond;
         Runnable beforeSending = () -> {};
+        int turnsGiven;
 
-        Statement(boolean readsAppends) {
-            this.readsAppends = readsAppends;
+        /** Its first attempt reads so many lists, and its table then gains more. */
+        Statement(int lists, int morePerSecond) {
+            this.lists = lists;
+            this.morePerSecond = morePerSecond;
         }
 
-        boolean attempt(int overtakers) {
+        /** Returns the attempt at which it landed. */
+        int commit() {
+            for (int attempt = 1; attempt <= ICEBERGS_ATTEMPTS; attempt++) {
+                if (attempt()) {
+                    return attempt;
+                }
+            }
+            return GAVE_UP;
+        }
+
+        boolean attempt() {
             load();
-            return finish(overtakers);
+            return finish();
         }
 
         /** Returns whether it got a turn. */
         boolean load() {
-            turns.beforeLoad(NAME, "writer" + id);
+            turns.beforeLoad(NAME, writer.client());
+            turnsGiven += clock.runningTimers();
             return clock.runningTimers() > 0;
         }
 
-        /** Returns whether it landed. Otherwise so many appends have overtaken it. */
-        boolean finish(int overtakers) {
-            Writer writer =
-                    new Writer("writer" + id, id, false, table.currentSnapshot().snapshotId());
-            long lists = readsAppends ? table.currentSnapshot().sequenceNumber() - start : 0;
-            clock.advance(OWN_WORK.plus(READ.multipliedBy(2 * lists)));
+        /** Returns whether it landed. */
+        boolean finish() {
+            long more = Duration.ofNanos(clock.nanoTime() - startNanos)
+                    .multipliedBy(morePerSecond)
+                    .toSeconds();
+            clock.advance(OWN_WORK.plus(EACH_LIST.multipliedBy(lists + more)));
             beforeSending.run();
             boolean lands = clock.runningTimers() > 0;
-            append(lands ? 0 : overtakers);
             try (Turns.Pass pass = turns.pass(List.of(NAME), writer, !lands)) {
                 if (lands) {
                     pass.used();
@@ -241,6 +284,7 @@ class RevalidationsTest extends OnOneTable {
                     pass.lost();
                 }
             }
+            clock.advance(BACKOFF);
             return lands;
         }
     }

@@ -152,7 +152,7 @@ public final class Pipeline {
                     commit.caller().client(),
                     commit.changes().getFirst().change().snapshotId(),
                     outlooks.stream().allMatch(Attempt.Outlook.MOVABLE::equals),
-                    commit.changes().getFirst().change().validatedTo());
+                    names.size() == 1 && commit.changes().getFirst().change().revalidates());
             try (Turns.Pass pass = turns.pass(names, writer, outlooks.contains(Attempt.Outlook.DOOMED));
                     Step step = attempt.step()) {
                 attempts.add(step);

@@ -9,6 +9,7 @@ import io.waybill.ledger.Ledger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -142,10 +143,20 @@ final class Claims {
         return replace(claimant, before, loss, before.pace.afterLoss(commit), Math.min(before.owed + 1, MAX_OWED));
     }
 
+    /**
+     * A validating commit is known by its snapshot. So another thread's commit does not settle it while it is owed a turn,
+     * and once it has landed, a turn that it did not take would only go to a reader.
+     */
     private synchronized void settle(Claimant claimant, Writer writer, List<Edit> notes) {
         Claim claim = of(claimant.table(), claimant.client());
-        if (claim != null && claim.loss.writer.covers(writer) && !claim.pace.equals(Pace.UNKNOWN)) {
+        if (claim == null || !claim.loss.writer.covers(writer) || claim.pace.equals(Pace.UNKNOWN)) {
+            return;
+        }
+        Writer loser = claim.loss.writer;
+        if (!loser.revalidates()) {
             notes.add(replace(claimant, claim, claim.loss, Pace.UNKNOWN, claim.owed));
+        } else if (claim.owed == 0 || Objects.equals(loser.snapshotId(), writer.snapshotId())) {
+            notes.add(replace(claimant, claim, claim.loss, Pace.UNKNOWN, 0));
         }
     }
 

@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@link TurnKind} gives no turns of that kind. A table has a line only while something is happening on it.
  */
 final class Lines {
-    /** Plain turns that lapse may stall a table for three seconds in a row. */
-    private static final Duration MAX_DEBT = Duration.ofSeconds(30);
-
     private static final int MAX_ACCOUNTS = 10_000;
 
     /** A transaction whose tables are never all free goes ahead after this many turns, and spoils one. */
@@ -165,7 +162,7 @@ final class Lines {
     }
 
     synchronized boolean canAfford(TableIdentifier table, TurnKind kind) {
-        return debt(new Account(table, kind)) < MAX_DEBT.toNanos();
+        return debt(new Account(table, kind)) < kind.maxDebtNanos();
     }
 
     synchronized boolean isHeldBy(TableIdentifier table, String client) {
@@ -179,7 +176,7 @@ final class Lines {
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
         if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
-            if (line.current.wish.kind != TurnKind.LONG_VALIDATION) {
+            if (line.current.wish.kind != TurnKind.LONG) {
                 typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
             }
             line.current.stopTimer();

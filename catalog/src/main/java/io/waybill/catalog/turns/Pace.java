@@ -9,15 +9,16 @@ import org.jspecify.annotations.Nullable;
  * so a writer that could not finish in one gets none.
  *
  * @param need how long its last attempt took, from its load to its commit
- * @param retries whether it has come back after a loss, which a writer whose change has become invalid does not
+ * @param proven whether it has come back after a loss, which a writer whose change has become invalid does not. One that
+ *     validates must also have {@linkplain Revalidations kept up} with its table.
  * @param lastTurn which may have had no length
  */
-record Pace(Duration need, boolean retries, @Nullable Grant lastTurn) {
+record Pace(Duration need, boolean proven, @Nullable Grant lastTurn) {
     static final Pace UNKNOWN = new Pace(Duration.ZERO, false, null);
     static final Duration LONGEST = Duration.ofSeconds(5);
 
-    /** The most that is risked on a writer which may never come back. */
-    private static final Duration LONGEST_FIRST = Duration.ofSeconds(1);
+    /** The most that is risked on a writer which may never come back, or is falling behind its table. */
+    private static final Duration LONGEST_SHORT = Duration.ofSeconds(1);
 
     record Grant(Writer holder, long atNanos, Duration length, TurnKind kind) {}
 
@@ -25,43 +26,52 @@ record Pace(Duration need, boolean retries, @Nullable Grant lastTurn) {
      * A commit as it arrives.
      *
      * @param sinceLoad the time since its client's last load, which may have been another thread's
+     * @param keepsUp whether it is a validating retry that took little longer than an earlier attempt
      */
-    record Arrival(Writer writer, boolean isTransaction, long atNanos, Duration sinceLoad) {}
+    record Arrival(Writer writer, boolean isTransaction, long atNanos, Duration sinceLoad, boolean keepsUp) {}
 
-    /** What the writer is expected to take and a margin for slow storage, or zero if it would be too late anyway. */
-    Duration nextTurn(Duration shortest, Revalidations.Forecast forecast) {
-        Duration risked = retries ? LONGEST : LONGEST_FIRST;
-        Duration expected = need.plus(forecast.reading());
-        // A long validation grows with each attempt, so its first turn is its cheapest, and may be its only chance.
-        boolean isRisky = need.compareTo(risked) > 0 && forecast.kind() != TurnKind.LONG_VALIDATION;
-        if (isRisky || expected.compareTo(LONGEST) > 0) {
-            return Duration.ZERO;
+    /** What the writer needs and as much again for slow storage, or zero if it would be too late anyway. */
+    Duration nextTurn(Duration shortest) {
+        Duration risked = proven ? LONGEST : LONGEST_SHORT;
+        return need.compareTo(risked) > 0
+                ? Duration.ZERO
+                : Comparators.min(Comparators.max(shortest, need.multipliedBy(2)), risked);
+    }
+
+    TurnKind nextKind(Writer writer) {
+        if (writer.revalidates() && !proven) {
+            return TurnKind.UNPROVEN;
         }
-        // Many reads vary less than a few.
-        Duration ample = forecast.reading().compareTo(need) > 0
-                ? expected.plus(expected.dividedBy(2))
-                : Comparators.min(need.multipliedBy(2), risked).plus(forecast.reading());
-        return Comparators.max(Comparators.min(shortest, risked), Comparators.min(ample, LONGEST));
+        return need.compareTo(LONGEST_SHORT) > 0 ? TurnKind.LONG : TurnKind.SHORT;
     }
 
     Pace afterGrant(Writer holder, long nowNanos, Duration length, TurnKind kind) {
-        return new Pace(need, retries, new Grant(holder, nowNanos, length, kind));
+        return new Pace(need, proven, new Grant(holder, nowNanos, length, kind));
     }
 
     /**
-     * The need is at least the turn that it had, since a writer may load several times for each attempt. A validating
-     * retry is timed by its snapshot, and its long turn says nothing of its client's next commit.
+     * A commit that validates is known by its snapshot, so its client's other commits say nothing of it. Another's need is
+     * at least the turn that it had, since a writer may load several times for each attempt.
      */
     Pace afterLoss(Arrival commit) {
-        Duration least = lastTurn != null && lastTurn.kind == TurnKind.PLAIN ? lastTurn.length : Duration.ZERO;
-        return new Pace(Comparators.max(took(commit), least), retries || lastTurn != null, null);
+        if (commit.writer.revalidates()) {
+            return new Pace(commit.sinceLoad, commit.keepsUp, null);
+        }
+        Duration least = lastTurn != null && !lastTurn.holder.revalidates() ? lastTurn.length : Duration.ZERO;
+        return new Pace(Comparators.max(took(commit), least), proven || lastTurn != null, null);
     }
 
-    /** The last turn, if this commit was too late for it and would have been in time in the longest. */
+    /**
+     * The last turn, if this commit was too late for it and would be in time in the longest. That is not known of one that
+     * validates, which has more to read each time.
+     */
     @Nullable
     Grant overrunBy(Arrival commit) {
         Duration took = took(commit);
-        return lastTurn != null && took.compareTo(lastTurn.length) >= 0 && took.compareTo(LONGEST) < 0
+        return lastTurn != null
+                        && !commit.writer.revalidates()
+                        && took.compareTo(lastTurn.length) >= 0
+                        && took.compareTo(LONGEST) < 0
                 ? lastTurn
                 : null;
     }

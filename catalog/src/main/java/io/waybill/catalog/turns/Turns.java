@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
@@ -48,7 +47,7 @@ public final class Turns {
     private final Borrower borrower;
     private final Lines lines;
     private final Claims claims;
-    private final Revalidations revalidations;
+    private final Revalidations revalidations = new Revalidations();
     /** When each client last loaded each table, unless it has committed there since. */
     private final Cache<Claimant, Long> loadedAt =
             CacheBuilder.newBuilder().maximumSize(MAX_LOADS_KEPT).build();
@@ -79,9 +78,7 @@ public final class Turns {
          * since it may be for another of its commits.
          */
         public void lost() {
-            if (tables.size() == 1) {
-                revalidations.lost(tables.getFirst(), commit, platform.nanoTime());
-            }
+            revalidations.lost(tables.getFirst(), commit, platform.nanoTime());
             claims.lost(tables, commit);
             lost = true;
             leave();
@@ -110,13 +107,11 @@ public final class Turns {
         }
     }
 
-    /** @param typicalRead how long storage has lately taken to return a small file */
-    public Turns(Ledger ledger, Borrower borrower, Platform platform, Supplier<Duration> typicalRead) {
+    public Turns(Ledger ledger, Borrower borrower, Platform platform) {
         this.platform = platform;
         this.borrower = borrower;
         this.lines = new Lines(platform);
         this.claims = new Claims(ledger, platform);
-        this.revalidations = new Revalidations(ledger, typicalRead);
     }
 
     /**
@@ -169,9 +164,11 @@ public final class Turns {
     /** A commit on a connection that has not loaded its tables, as each of DuckDB's is, counts as its host's. */
     private Pace.Arrival arrivalOf(List<TableIdentifier> tables, Writer sender) {
         Writer writer = firstLoad(tables, sender).isPresent() ? sender : sender.onAnyConnection();
-        Optional<Long> began = revalidations.startOf(tables.getFirst(), writer).or(() -> firstLoad(tables, writer));
+        Revalidations.Losses losses = revalidations.before(tables.getFirst(), writer);
         long now = platform.nanoTime();
-        return new Pace.Arrival(writer, tables.size() > 1, now, Duration.ofNanos(now - began.orElse(now)));
+        Duration took = Duration.ofNanos(
+                now - (losses == null ? firstLoad(tables, writer).orElse(now) : losses.retryNanos()));
+        return new Pace.Arrival(writer, tables.size() > 1, now, took, losses != null && losses.keepsUp(took));
     }
 
     private Optional<Long> firstLoad(List<TableIdentifier> tables, Writer writer) {
@@ -189,20 +186,18 @@ public final class Turns {
                 .sorted(Comparator.comparing(Names::key, Arrays::compareUnsigned))
                 .filter(each -> claims.redeem(each, client))
                 .toList();
-        Lines.Wish first = wishOf(claim, table, tables.size());
-        if (first.length().isZero() || owed.stream().noneMatch(each -> lines.canAfford(each, first.kind()))) {
-            grant(owed, first.lasting(Duration.ZERO));
+        Lines.Wish wish = wishOf(claim, tables.size());
+        if (wish.length().isZero() || owed.stream().noneMatch(each -> lines.canAfford(each, wish.kind()))) {
+            grant(owed, wish.lasting(Duration.ZERO));
             return;
         }
         long deadline = requireNonNullElse(claim.deadline(), platform.nanoTime() + LONGEST_WAIT.toNanos());
-        List<TableIdentifier> taken = takeTogether(owed, first, deadline);
-        // The commits that landed during its wait have given it more to read.
-        Lines.Wish wish = wishOf(claim, table, tables.size());
+        List<TableIdentifier> taken = takeTogether(owed, wish, deadline);
         if (Waits.abandoned().isDone()) {
             // Its client may only have timed it out, and be about to send it again.
             taken.forEach(each -> lines.giveUp(each, client));
             owed.forEach(each -> claims.refund(each, client, deadline));
-        } else if (wish.length().isZero() || !taken.stream().allMatch(each -> lines.canAfford(each, wish.kind()))) {
+        } else if (!taken.stream().allMatch(each -> lines.canAfford(each, wish.kind()))) {
             taken.forEach(each -> lines.giveUp(each, client));
             grant(taken, wish.lasting(Duration.ZERO));
         } else {
@@ -214,11 +209,10 @@ public final class Turns {
         tables.forEach(table -> claims.granted(table, turn.holder().client(), turn.length(), turn.kind()));
     }
 
-    private Lines.Wish wishOf(Claims.Claim claim, TableIdentifier table, int tables) {
+    private Lines.Wish wishOf(Claims.Claim claim, int tables) {
         Writer loser = claim.loss().writer();
-        Revalidations.Forecast forecast = revalidations.forecast(table, loser);
         return new Lines.Wish(
-                loser, claim.pace().nextTurn(shortestFor(tables), forecast), forecast.kind(), claim.since());
+                loser, claim.pace().nextTurn(shortestFor(tables)), claim.pace().nextKind(loser), claim.since());
     }
 
     /**

@@ -9,15 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param client the name that it gave, or else its connection as {@code host:port}
  * @param snapshotId which Iceberg's Java library keeps when it retries
  * @param movable whether the commit would be rebased, and so has no use for a turn unless it has lost one itself
- * @param validatedTo its snapshot's parent, if a retry may validate each snapshot after that one
+ * @param revalidates whether a retry keeps that id, and may read each snapshot that has landed since its start
  */
-public record Writer(
-        String client,
-        @Nullable Long snapshotId,
-        boolean movable,
-        @Nullable Long validatedTo) {
+public record Writer(String client, @Nullable Long snapshotId, boolean movable, boolean revalidates) {
     Writer(String client, @Nullable Long snapshotId, boolean movable) {
-        this(client, snapshotId, movable, null);
+        this(client, snapshotId, movable, false);
     }
 
     /** The client that stands for all connections from one host. A name without a port stands for itself. */
@@ -27,7 +23,7 @@ public record Writer(
     }
 
     Writer onAnyConnection() {
-        return new Writer(hostOf(client), snapshotId, movable, validatedTo);
+        return new Writer(hostOf(client), snapshotId, movable, revalidates);
     }
 
     /** Whether a commit may use the turn that this writer lost a race for. */

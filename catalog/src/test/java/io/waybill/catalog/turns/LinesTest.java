@@ -125,6 +125,6 @@ class LinesTest {
     }
 
     private static Lines.Wish wish(Writer writer, long since) {
-        return new Lines.Wish(writer, Duration.ofSeconds(1), TurnKind.PLAIN, since);
+        return new Lines.Wish(writer, Duration.ofSeconds(1), TurnKind.SHORT, since);
     }
 }

@@ -13,7 +13,7 @@ class PaceTest {
     private static final Duration TURN = Duration.ofMillis(150);
     private static final Duration LATER = Duration.ofSeconds(2);
 
-    private final Pace granted = Pace.UNKNOWN.afterGrant(FIRST, 0, TURN, TurnKind.PLAIN);
+    private final Pace granted = Pace.UNKNOWN.afterGrant(FIRST, 0, TURN, TurnKind.SHORT);
 
     @Test
     void aWriterThatComesBackLateShowsWhatItNeeds() {
@@ -32,19 +32,19 @@ class PaceTest {
 
     @Test
     void anAbandonedValidationDoesNotLengthenTheNextCommitsTurn() {
-        Pace abandoned = Pace.UNKNOWN.afterGrant(FIRST, 0, LATER, TurnKind.LONG_VALIDATION);
+        Pace abandoned = Pace.UNKNOWN.afterGrant(new Writer("client", 1L, false, true), 0, LATER, TurnKind.LONG);
 
         assertThat(abandoned.afterLoss(late(SECOND, TURN)).need()).isEqualTo(TURN);
     }
 
     @ParameterizedTest
     @CsvSource({"10,false,150", "300,false,600", "900,false,1000", "1100,false,0", "1100,true,2200", "5100,true,0"})
-    void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean retries, long turn) {
-        assertThat(new Pace(Duration.ofMillis(need), retries, null).nextTurn(TURN, Revalidations.Forecast.NONE))
+    void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean proven, long turn) {
+        assertThat(new Pace(Duration.ofMillis(need), proven, null).nextTurn(TURN))
                 .hasMillis(turn);
     }
 
     private static Pace.Arrival late(Writer writer, Duration sinceLoad) {
-        return new Pace.Arrival(writer, false, LATER.toNanos(), sinceLoad);
+        return new Pace.Arrival(writer, false, LATER.toNanos(), sinceLoad, false);
     }
 }

@@ -309,7 +309,7 @@ class TurnsTest {
     }
 
     private Turns newNode() {
-        return new Turns(ledger, new Borrower(ledger, clock, _ -> Reply.noContent()), clock, () -> Duration.ZERO);
+        return new Turns(ledger, new Borrower(ledger, clock, _ -> Reply.noContent()), clock);
     }
 
     /** Each loses a race and then loads. */

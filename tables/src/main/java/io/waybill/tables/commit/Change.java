@@ -28,9 +28,9 @@ public interface Change {
         return null;
     }
 
-    /** That snapshot's parent, if the writer's retry may read storage for each snapshot that has landed after it. */
-    default @Nullable Long validatedTo() {
-        return null;
+    /** Whether a retry keeps that snapshot's id, and may read storage for each snapshot that has landed since its start. */
+    default boolean revalidates() {
+        return false;
     }
 
     /** The snapshots that it adds, in order. */

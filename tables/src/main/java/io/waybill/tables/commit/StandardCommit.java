@@ -143,10 +143,9 @@ public final class StandardCommit implements Change {
     }
 
     @Override
-    public @Nullable Long validatedTo() {
-        SnapshotInfo first =
-                sent.isEmpty() ? null : sent.firstEntry().getValue().sent();
-        return first != null && WriteKind.mayReadEachSnapshot(first) ? first.parentId() : null;
+    public boolean revalidates() {
+        return !sent.isEmpty()
+                && WriteKind.mayReadEachSnapshot(sent.firstEntry().getValue().sent());
     }
 
     @Override

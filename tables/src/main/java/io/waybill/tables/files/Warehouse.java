@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,7 +25,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -60,7 +58,6 @@ public final class Warehouse {
     private final AtomicLong writesBegun = new AtomicLong();
     private final AtomicLong lastLateWrite = new AtomicLong();
     private final AtomicInteger passesOwed = new AtomicInteger();
-    private final ReadTimes readTimes;
 
     // Apart, so that one table's long history does not hold up the commits of others.
     private final Semaphore roomForSmallFiles = new Semaphore(WRITING_KILOBYTES, true);
@@ -73,17 +70,6 @@ public final class Warehouse {
 
     public Warehouse(
             FileIO io, List<String> roots, boolean checkDataFiles, Parallel parallel, BooleanSupplier mayDelete) {
-        this(io, roots, checkDataFiles, parallel, mayDelete, System::nanoTime);
-    }
-
-    public Warehouse(
-            FileIO io,
-            List<String> roots,
-            boolean checkDataFiles,
-            Parallel parallel,
-            BooleanSupplier mayDelete,
-            LongSupplier nanoClock) {
-        this.readTimes = new ReadTimes(nanoClock);
         this.mayDelete = mayDelete;
         this.io = io;
         this.roots = roots.stream().map(LocationUtil::stripTrailingSlash).toList();
@@ -279,12 +265,7 @@ public final class Warehouse {
     }
 
     public byte @Nullable [] readIfPresent(String location) {
-        return CriticalSection.readOnce(location, MAX_FILE_BYTES, () -> readTimes.time(() -> fetch(location)));
-    }
-
-    /** How long a read of a small file has lately taken. */
-    public Duration typicalRead() {
-        return readTimes.typical();
+        return CriticalSection.readOnce(location, MAX_FILE_BYTES, () -> fetch(location));
     }
 
     private byte @Nullable [] fetch(String location) {
