@@ -177,3 +177,4 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Checking replays and reruns from outside](outside-check-of-reruns.md)
 - [An outside check of silent nodes](outside-check-of-silent-nodes.md)
 - [An outside check of events, groups, appenders, signing and the archive](outside-check-of-the-platform.md)
+- [An outside check of zones, the console and deployment](outside-check-of-zones.md)

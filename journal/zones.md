@@ -61,7 +61,7 @@ A full link would do the same on separate machines.
 Now a late node counts as busy whenever half of those that answer are under 50. In the model of twelve nodes, fewer than six were left as owners after 53 s before the change, and never after it.
 
 The rule that a node which lags for 1.5 s loses its tables has no such bound. It did not show here, but it once [took 24 owners down to 3](set-aside/diskless-nodes.md#the-collapse-at-ten-times-the-peak).
-We left it, since nodes that answer pings and cannot reach the leader must lose their tables however many they are. Watch for it on separate machines.
+We left it, since nodes that answer pings and cannot reach the leader must lose their tables however many they are. It then showed on separate machines, and [has a bound now](outside-check-of-zones.md#the-lag-rule).
 
 ### What twelve nodes cost each one
 
@@ -102,7 +102,7 @@ The machine was very busy, and the first 15 s of each run were still warming up,
 | One piece, likewise | 32 | 81, 76, 48 | 45 | 13 s |
 
 The last two are the fairest pair. The copy now adds about 50 ms to the p99 where it added 115, and takes half as long again. **With fast blobs that is still 2.5 times the p99, over the limit of 1.5.**
-With slow blobs 50 ms would be within it, but we did not run that. The slowest commit, at 563 ms, came in the second in which the new node began to serve. Removing the node took the p99 from 45 to 60 ms, and from 81 to 68.
+With slow blobs 50 ms would be within it, and [a later run](outside-check-of-zones.md#adding-and-removing-a-node) was. The slowest commit, at 563 ms, came in the second in which the new node began to serve. Removing the node took the p99 from 45 to 60 ms, and from 81 to 68.
 
 We were wrong about the queue. Samples of it 200 ms apart reached 18 ms with nine pieces and 12 ms with one, and never 150. So the gain is more likely from the lower rate. The link's limit was shared by all traffic, so a commit crossed it several times.
 The leader also reads its whole checkpoint once to check it, at full speed, which we left. It could hurt on a disk with a low limit on throughput.
