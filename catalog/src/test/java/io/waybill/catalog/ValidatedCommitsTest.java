@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -357,7 +356,6 @@ class ValidatedCommitsTest {
     }
 
     @Test
-    @ExpectedToFail("Each commit reads again every rival that removed files, however many have searched it before")
     void commitsFromOneOldSnapshotShareTheSearchOfItsRemovers() {
         create(2);
         DataFile other = append(0);

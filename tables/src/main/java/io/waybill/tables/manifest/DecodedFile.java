@@ -6,10 +6,12 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Definition;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
@@ -48,10 +50,7 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
             AvroFile avro,
             Predicate<FileEntry> wanted,
             BiConsumer<FileEntry, ContentFile<?>> consumer) {
-        PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());
-        if (spec == null) {
-            throw Refusal.conflict("The table has no partition spec " + manifest.partitionSpecId());
-        }
+        PartitionSpec spec = specOf(table, manifest);
         FileStream<LiveFile> files = LiveFile.openWithDeleted(manifest, avro, table.formatVersion(), spec);
         Manifests.requireWhole(manifest, avro);
         if (files.entries().stream().anyMatch(wanted)) {
@@ -61,6 +60,37 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
                 }
             });
         }
+    }
+
+    static PartitionSpec specOf(Definition table, Manifest manifest) {
+        PartitionSpec spec = table.metadata().spec(manifest.partitionSpecId());
+        if (spec == null) {
+            throw Refusal.conflict("The table has no partition spec " + manifest.partitionSpecId());
+        }
+        return spec;
+    }
+
+    /** About how much memory it takes. */
+    long heapBytes() {
+        return heapBytes(fields);
+    }
+
+    private static long heapBytes(@Nullable Object value) {
+        return switch (value) {
+            case null -> 8;
+            case ByteBuffer bytes -> 80L + bytes.capacity();
+            case byte[] bytes -> 24L + bytes.length;
+            case CharSequence text -> 48 + 2L * text.length();
+            case Map<?, ?> map -> 48L * map.size() + heapBytes(map.keySet()) + heapBytes(map.values());
+            case Collection<?> items ->
+                48 + items.stream().mapToLong(it -> heapBytes(it)).sum();
+            case StructLike struct ->
+                48
+                        + IntStream.range(0, struct.size())
+                                .mapToLong(i -> heapBytes(struct.get(i, Object.class)))
+                                .sum();
+            default -> 24;
+        };
     }
 
     private static ContentFile<?> of(GenericRecord fields, FileEntry entry, int specId) {

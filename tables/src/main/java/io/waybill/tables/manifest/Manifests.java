@@ -35,6 +35,7 @@ public final class Manifests {
     private final String listPrefix;
     private final AtomicLong lists;
     private final Parents parents;
+    private final Removals removals;
     /**
      * By the identity of a list's entry, which only those hold who build on the draft that brought the manifest in. A writer
      * whose commit failed may write other files under the same name, length and sequence number.
@@ -52,7 +53,8 @@ public final class Manifests {
         this.random = random;
         this.listPrefix = "/wb-snap-" + HexFormat.of().toHexDigits((int) random.nextLong());
         this.lists = new AtomicLong(random.nextLong());
-        this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5 - cacheBytes / 10);
+        this.parents = new Parents(warehouse, cacheBytes - cacheBytes / 5 - 2 * (cacheBytes / 10));
+        this.removals = new Removals(this, cacheBytes / 10);
         this.built = CacheBuilder.newBuilder()
                 .maximumWeight(cacheBytes / 10)
                 .weigher((String _, byte[] file) -> 400 + file.length)
@@ -70,6 +72,10 @@ public final class Manifests {
 
     public Parents parents() {
         return parents;
+    }
+
+    public Removals removals() {
+        return removals;
     }
 
     /**
@@ -257,6 +263,16 @@ public final class Manifests {
     /** Unlike {@link #fetch}, this holds all of a large file, so that reading it never goes back to storage. */
     public AvroFile download(Manifest manifest) {
         return AvroFile.open(manifest.path(), warehouse.read(manifest.path()));
+    }
+
+    /** @param beforeRead runs before a wait for storage, and may refuse it */
+    public AvroFile open(Manifest manifest, Runnable beforeRead) {
+        AvroFile file = atHand(manifest);
+        if (file != null) {
+            return file;
+        }
+        beforeRead.run();
+        return fetch(manifest.path());
     }
 
     public AvroFile open(Manifest manifest) {

@@ -5,19 +5,17 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.validation.Rivals.Remover;
 import io.waybill.tables.commit.validation.Rivals.Rival;
-import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
-import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.manifest.Removals;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.KnownDirectories;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A file that a rival added is either live in the head, or marked as deleted in the manifests of a later rival. Each
  * entry shows which snapshot added it. So the search reads the head's newer manifests, which merging keeps few, and those
- * of the rivals that removed files. It reads nothing for each append.
+ * of the rivals that removed files, unless {@link Removals} has kept them. It reads nothing for each append.
  */
 final class ConflictSearch {
     private final Definition table;
@@ -60,7 +58,7 @@ final class ConflictSearch {
         List<Runnable> parts = new ArrayList<>();
         for (Manifest manifest : head) {
             if (rivals.contain(manifest.snapshotId()) && manifest.hasLiveFiles()) {
-                parts.add(() -> search(manifest, FileEntry::isLive, null));
+                parts.add(() -> searchLive(manifest));
             }
         }
         rivals.removers().forEach(remover -> parts.add(() -> searchRemoved(remover)));
@@ -84,18 +82,18 @@ final class ConflictSearch {
 
     private void searchRemoved(Remover remover) {
         Rival rival = remover.rival();
-        List<Manifest> list = manifests.parents().listAtHand(rival.receipt());
-        if (list == null) {
-            beforeRead.run();
-            list = ManifestListReader.read(
-                    remover.manifestList(), manifests.warehouse().read(remover.manifestList()));
-        }
+        Removals removals = manifests.removals();
         long marked = 0;
-        for (Manifest manifest : list) {
-            if (manifest.snapshotId() == rival.id() && manifest.hasDeletedFiles()) {
-                marked += manifest.isData() ? requireNonNullElse(manifest.deletedFilesCount(), 0) : 0;
-                // PyIceberg marks a deleted entry with the snapshot that had added it, and no writer carries one over.
-                search(manifest, entry -> !entry.isLive(), rival);
+        for (Manifest manifest : removals.manifestsOf(rival.receipt(), remover.manifestList(), beforeRead)) {
+            marked += manifest.isData() ? requireNonNullElse(manifest.deletedFilesCount(), 0) : 0;
+            List<Rule> applying = rulesFor(manifest, rival);
+            if (!applying.isEmpty()) {
+                removals.forEach(
+                        table,
+                        rival.receipt(),
+                        manifest,
+                        beforeRead,
+                        (entry, file) -> judgeByAll(applying, entry, file, rival));
             }
         }
         if (marked < rival.lostData()) {
@@ -103,31 +101,31 @@ final class ConflictSearch {
         }
     }
 
-    /** @param remover of the wanted entries, unless those are live */
-    private void search(Manifest manifest, Predicate<FileEntry> wanted, @Nullable Rival remover) {
-        List<Rule> applying = rules.stream()
+    private void searchLive(Manifest manifest) {
+        List<Rule> applying = rulesFor(manifest, null);
+        if (!applying.isEmpty()) {
+            DecodedFile.forEach(
+                    table,
+                    manifest,
+                    manifests.open(manifest, beforeRead),
+                    entry -> entry.isLive() && rivals.adderOf(entry) != null,
+                    (entry, file) -> judgeByAll(applying, entry, file, null));
+        }
+    }
+
+    /** @param remover of the entries that are to be judged, unless those are live */
+    private List<Rule> rulesFor(Manifest manifest, @Nullable Rival remover) {
+        return rules.stream()
                 .filter(rule -> remover != null || rule.event() != Rule.Event.DATA_REMOVED)
                 .filter(rule -> rule.mayConcern(manifest))
                 .toList();
-        if (applying.isEmpty()) {
-            return;
+    }
+
+    private void judgeByAll(List<Rule> applying, FileEntry entry, ContentFile<?> file, @Nullable Rival remover) {
+        if (!own.contain(entry.path())) {
+            throw Doubt.of(entry.manifest().path() + " names a file that no commit gave this table");
         }
-        AvroFile file = manifests.atHand(manifest);
-        if (file == null) {
-            beforeRead.run();
-            file = manifests.fetch(manifest.path());
-        }
-        DecodedFile.forEach(
-                table,
-                manifest,
-                file,
-                entry -> wanted.test(entry) && (remover != null || rivals.adderOf(entry) != null),
-                (entry, decoded) -> {
-                    if (!own.contain(entry.path())) {
-                        throw Doubt.of(manifest.path() + " names a file that no commit gave this table");
-                    }
-                    applying.forEach(rule -> judge(rule, entry, decoded, remover));
-                });
+        applying.forEach(rule -> judge(rule, entry, file, remover));
     }
 
     private void judge(Rule rule, FileEntry entry, ContentFile<?> file, @Nullable Rival remover) {
