@@ -75,7 +75,7 @@ public final class CompactionJob {
         }
     }
 
-    private void pass() {
+    private void pass() throws InterruptedException {
         List<TableIdentifier> tables = catalog.tablesWith(CURABLE, options.namespace());
         System.out.printf("Tables to compact: %d.%n", tables.size());
         for (TableIdentifier table : tables) {
@@ -88,7 +88,7 @@ public final class CompactionJob {
     }
 
     /** One broken table must not starve those that rank below it. */
-    private String compact(TableIdentifier name) {
+    private String compact(TableIdentifier name) throws InterruptedException {
         try {
             return new TableCompaction(() -> catalog.table(name), spark, budget).run();
         } catch (NoSuchTableException e) {

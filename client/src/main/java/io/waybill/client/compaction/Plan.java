@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.PartitionSpec;
@@ -32,11 +33,15 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
     /** A file below this share of the target costs less to copy than to open again and again. */
     private static final double TINY_SHARE = 1.0 / 64;
 
-    /** @param deletes all of the snapshot's delete files */
+    /**
+     * @param deletes all of the snapshot's delete files
+     * @param newestSequence data files with a later sequence number join no group yet, though they count as saved
+     */
     static Plan of(
             List<FileScanTask> files,
             Collection<DeleteFile> deletes,
             Map<Integer, PartitionSpec> specs,
+            long newestSequence,
             long targetBytes,
             int maxGroupFiles,
             long maxGroupBytes) {
@@ -59,18 +64,16 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
         for (List<FileScanTask> partition : partitions.values()) {
             partition.sort(Comparator.comparingLong(FileScanTask::length));
             int mergeable = mergeable(partition, targetBytes);
-            List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable));
-            saved += mergeable == 0 ? 0 : mergeable - 1 - bytesOf(chosen) / targetBytes;
-            for (FileScanTask task : partition.subList(mergeable, partition.size())) {
-                if (hasManyDeletes(task)) {
-                    chosen.add(task);
-                } else {
-                    staying.addAll(task.deletes());
-                }
-            }
+            saved += mergeable == 0 ? 0 : mergeable - 1 - bytesOf(partition.subList(0, mergeable)) / targetBytes;
+            partition.stream()
+                    .skip(mergeable)
+                    .filter(task -> !hasManyDeletes(task))
+                    .forEach(task -> staying.addAll(task.deletes()));
             // Writers change mostly the newest files, and one such change spoils its whole group.
-            chosen.sort(Comparator.comparing(
-                    task -> task.file().dataSequenceNumber(), Comparator.nullsFirst(Comparator.naturalOrder())));
+            partition.removeIf(task -> sequenceOf(task) > newestSequence);
+            List<FileScanTask> chosen = new ArrayList<>(partition.subList(0, mergeable(partition, targetBytes)));
+            partition.stream().skip(chosen.size()).filter(Plan::hasManyDeletes).forEach(chosen::add);
+            chosen.sort(Comparator.comparingLong(Plan::sequenceOf));
             groups.addAll(packer.pack(chosen, FileScanTask::length));
         }
         groups.removeIf(group -> group.size() == 1 && !hasManyDeletes(group.get(0)));
@@ -81,6 +84,10 @@ record Plan(List<List<FileScanTask>> groups, List<DeleteFile> dangling, long dat
                     .ifPresent(smallest -> groups.add(List.of(smallest)));
         }
         return new Plan(groups, List.copyOf(dangling), saved, (long) deletes.size() - staying.size());
+    }
+
+    private static long sequenceOf(FileScanTask task) {
+        return Objects.requireNonNullElse(task.file().dataSequenceNumber(), 0L);
     }
 
     static long bytesOf(List<FileScanTask> files) {

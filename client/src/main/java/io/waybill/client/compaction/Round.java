@@ -110,6 +110,7 @@ final class Round {
     private Table showingOnly(List<FileScanTask> files) {
         return Intercepted.as(ShippableTable.class, planned, (method, arguments, proceed) -> switch (method) {
             case "newScan" -> scanOf(files);
+            case "io" -> new ReadAhead(planned.io());
             case "newRewrite" -> newRewrite();
             default -> proceed.get();
         });

@@ -5,8 +5,11 @@ package io.waybill.client.compaction;
  * shorten them, since a hot table has some in rounds of any length, and short rounds fall behind its writers.
  */
 record RoundSize(int groupFiles, int groupsPerCore) {
-    /** One task reads a group's files one after another. */
-    private static final int MAX_GROUP_FILES = 200;
+    /**
+     * So many small files take a task some seconds. Commits go one at a time, and take longer the more files the table has, so
+     * a job that is behind catches up only by large ones.
+     */
+    private static final int MAX_GROUP_FILES = 2000;
 
     private static final int MAX_GROUPS_PER_CORE = 1024;
 

@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
@@ -25,6 +26,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.io.CloseableIterable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The job's visit to one table. It goes in short {@link Round}s, each planned on the newest snapshot, since a rewrite is
@@ -32,6 +34,9 @@ import org.apache.iceberg.io.CloseableIterable;
  */
 final class TableCompaction {
     private static final int MAX_LOST_ROUNDS = 5;
+
+    /** Younger files wait for the next round. A change to one would cost the job a group, or its writer the commit. */
+    private static final long SETTLING_MILLIS = 5000;
 
     private final Supplier<Table> loader;
     private final Spark spark;
@@ -48,7 +53,7 @@ final class TableCompaction {
     }
 
     /** Returns what it did, in words. */
-    String run() throws IOException {
+    String run() throws IOException, InterruptedException {
         String ending = rewriteFiles();
         rewriteManifests(loader.get());
         return "%s; %d data files into %d, %d bytes, %d delete files removed, %d manifests rewritten, %d conflicts"
@@ -63,22 +68,26 @@ final class TableCompaction {
     }
 
     /** Returns why it stopped. */
-    private String rewriteFiles() throws IOException {
+    private String rewriteFiles() throws IOException, InterruptedException {
         long quota = 0;
+        Snapshot previous = loader.get().currentSnapshot();
         for (int lostRounds = 0; lostRounds < MAX_LOST_ROUNDS; ) {
+            long settled = awaitSettled(previous);
             long start = System.nanoTime();
             Table table = loader.get();
             Snapshot snapshot = table.currentSnapshot();
             if (snapshot == null) {
                 return "done";
             }
-            Plan plan = plan(table, snapshot);
+            Plan plan = plan(table, snapshot, settled);
+            previous = snapshot;
             long planningNanos = System.nanoTime() - start;
             // The files that it first found, and as many again for its own outputs. The rest came later, and can wait.
             quota = quota > 0
                     ? quota
                     : 2 * plan.groups().stream().mapToLong(List::size).sum();
-            if (!plan.isWorthwhile() || total.dataFilesRemoved() > quota) {
+            boolean allIsTooNew = plan.groups().isEmpty() && budget.bytes() >= targetBytes(table);
+            if (!plan.isWorthwhile() || allIsTooNew || total.dataFilesRemoved() > quota) {
                 recordWhatIsLeft(table, snapshot, plan);
                 return "done";
             }
@@ -96,7 +105,17 @@ final class TableCompaction {
         return "contested";
     }
 
-    private Plan plan(Table table, Snapshot snapshot) throws IOException {
+    /** Waits until a snapshot's files are old enough, and returns the last of their sequence numbers. Format 1 has none. */
+    private static long awaitSettled(@Nullable Snapshot snapshot) throws InterruptedException {
+        if (snapshot == null || snapshot.sequenceNumber() == 0) {
+            return 0;
+        }
+        long age = Math.max(0, System.currentTimeMillis() - snapshot.timestampMillis());
+        TimeUnit.MILLISECONDS.sleep(SETTLING_MILLIS - age);
+        return snapshot.sequenceNumber();
+    }
+
+    private Plan plan(Table table, Snapshot snapshot, long newestSequence) throws IOException {
         List<FileScanTask> files = new ArrayList<>();
         try (CloseableIterable<FileScanTask> tasks =
                 table.newScan().useSnapshot(snapshot.snapshotId()).planFiles()) {
@@ -108,7 +127,8 @@ final class TableCompaction {
                 live.forEach(file -> deletes.add(file.copyWithoutStats()));
             }
         }
-        return Plan.of(files, deletes, table.specs(), targetBytes(table), size.groupFiles(), budget.bytes());
+        return Plan.of(
+                files, deletes, table.specs(), newestSequence, targetBytes(table), size.groupFiles(), budget.bytes());
     }
 
     /** They are drawn at random, so that neither a contested partition nor a second job holds up the rest. */

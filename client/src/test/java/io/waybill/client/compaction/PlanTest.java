@@ -63,6 +63,21 @@ class PlanTest {
 
     @Test
     void theNewestFilesShareOneGroupWhateverTheirSizes() {
+        List<FileScanTask> files = aThousandNumberedFiles();
+
+        assertThat(plan(files, List.of()).groups()).anyMatch(group -> group.containsAll(files.subList(900, 1000)));
+    }
+
+    @Test
+    void filesThatHaveNotSettledJoinNoGroupButStillCountAsWork() {
+        List<FileScanTask> files = aThousandNumberedFiles();
+
+        Plan plan = Plan.of(files, List.of(), Map.of(SPEC.specId(), SPEC), 899, TARGET, 1000, Long.MAX_VALUE);
+
+        assertThat(plan).isEqualTo(new Plan(List.of(files.subList(0, 900)), List.of(), 999, 0));
+    }
+
+    private static List<FileScanTask> aThousandNumberedFiles() {
         Random random = new Random(1);
         List<FileScanTask> files = new ArrayList<>();
         for (long i = 0; i < 1000; i++) {
@@ -74,8 +89,7 @@ class PlanTest {
                             method.equals("dataSequenceNumber") ? sequenceNumber : proceed.get());
             files.add(new BaseFileScanTask(numbered, null, null, null, null));
         }
-
-        assertThat(plan(files, List.of()).groups()).anyMatch(group -> group.containsAll(files.subList(900, 1000)));
+        return files;
     }
 
     @Test
@@ -104,7 +118,7 @@ class PlanTest {
     }
 
     private static Plan plan(List<FileScanTask> files, List<DeleteFile> deletes) {
-        return Plan.of(files, deletes, Map.of(SPEC.specId(), SPEC), TARGET, 200, Long.MAX_VALUE);
+        return Plan.of(files, deletes, Map.of(SPEC.specId(), SPEC), Long.MAX_VALUE, TARGET, 200, Long.MAX_VALUE);
     }
 
     private static FileScanTask file(long bytes, DeleteFile... deletes) {
