@@ -3,6 +3,7 @@ package io.waybill.tables.cleanup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.FluentIterable;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
@@ -17,9 +18,13 @@ import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.TableState;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -122,22 +127,36 @@ public final class Orphans {
     private Stream<Look> looksIn(List<String> directories) {
         List<String> places = placesIn(directories);
         // Without that check a commit could name a file that has gone, or spell a name as no listing does.
-        if (times.isEmpty()
-                || places.isEmpty()
-                || !storage.warehouse().checksDataFiles()
-                || directories.stream()
-                        .distinct()
-                        .anyMatch(directory -> storage.list(directory).anyMatch(this::isAnothersMetadata))) {
+        if (times.isEmpty() || places.isEmpty() || !storage.warehouse().checksDataFiles()) {
             return Stream.empty();
         }
-        Iterator<String> candidates = Iterators.concat(Iterators.transform(
-                places.iterator(),
-                place -> storage.list(place)
-                        .filter(file -> isCandidate(file, place))
-                        .map(FileInfo::location)
-                        .iterator()));
-        return Streams.stream(Iterators.partition(candidates, Look.MAX_FILES))
+        return Streams.stream(Iterators.partition(candidates(directories, places), Look.MAX_FILES))
                 .map(files -> new Look(rows, storage, 0, Look.MAX_FILES, files));
+    }
+
+    /** Another's metadata may be the last file of all, so candidates that are too many to hold until then are listed again. */
+    private Iterator<String> candidates(List<String> directories, List<String> places) {
+        Predicate<FileInfo> isCandidate = file -> places.stream().anyMatch(place -> isCandidate(file, place));
+        List<String> held = new ArrayList<>();
+        for (FileInfo file : listing(directories)) {
+            if (isAnothersMetadata(file)) {
+                return Collections.emptyIterator();
+            }
+            if (held.size() <= Look.MAX_FILES && isCandidate.test(file)) {
+                held.add(file.location());
+            }
+        }
+        return held.size() <= Look.MAX_FILES
+                ? held.iterator()
+                : listing(places)
+                        .filter(isCandidate::test)
+                        .transform(FileInfo::location)
+                        .iterator();
+    }
+
+    private FluentIterable<FileInfo> listing(List<String> directories) {
+        return FluentIterable.from(new LinkedHashSet<>(directories))
+                .transformAndConcat(directory -> () -> storage.list(directory).iterator());
     }
 
     /**
