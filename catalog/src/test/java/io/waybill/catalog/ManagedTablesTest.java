@@ -688,7 +688,6 @@ class ManagedTablesTest {
     }
 
     @Test
-    @ExpectedToFail("A look asks who owns its table only as it begins, so the next owner's runs beside it")
     void aNodeThatLosesATableStopsReadingItsHistory() {
         managedTable();
         IntStream.range(0, 100).forEach(_ -> catalog.append("t"));

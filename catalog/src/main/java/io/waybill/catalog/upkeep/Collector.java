@@ -27,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -126,12 +127,17 @@ public final class Collector {
                 .toList();
     }
 
-    void collect(Changed named) {
+    /** A node that loses the table meanwhile stops, since the next owner reads the same files. */
+    void collect(Changed named, Predicate<TableIdentifier> owns) {
         Transaction basis = new Transaction(ledger.rows());
         TableState table = current(named, basis);
         Subject subject = table == null ? null : subjectOf(named, table, basis);
         if (subject != null) {
-            visit(subject);
+            try {
+                visit(subject, storage.readingWhile(() -> owns.test(named.name())));
+            } catch (CancellationException _) {
+                deadlines.remove(named.tableId());
+            }
         } else if (table != null) {
             deadlines.remove(table.id());
             basis.require(table.head().isCurrent(table.id()));
@@ -140,7 +146,7 @@ public final class Collector {
         }
     }
 
-    private void visit(Subject subject) {
+    private void visit(Subject subject, PacedStorage whileOwned) {
         if (subject.rows.enrolment() == null) {
             subject.rows.enrol();
         }
@@ -153,7 +159,7 @@ public final class Collector {
                         "The expired files of {} are overdue. 'waybill table garbage' shows any obstacle",
                         MetadataJson.quote(subject.named.name().toString()));
             }
-            look(subject, due.getLast().version());
+            look(subject, due.getLast().version(), whileOwned);
             if (!noteDue(subject).isEmpty()) {
                 return;
             }
@@ -163,7 +169,7 @@ public final class Collector {
         }
         Enrolment enrolment = subject.rows.enrolment();
         if (enrolment != null && enrolment.listedMillis() < ledger.now() - orphanAge(subject) && deleter.prepare()) {
-            orphans(subject, enrolment).carryOut(() -> directories(subject.named));
+            orphans(subject, enrolment, whileOwned).carryOut(() -> directories(subject.named));
         }
     }
 
@@ -186,7 +192,7 @@ public final class Collector {
         return Math.min(GRACES_PER_WAIT * subject.grace.millis(), LONGEST_WAIT.toMillis());
     }
 
-    private void look(Subject subject, long dueThrough) {
+    private void look(Subject subject, long dueThrough, PacedStorage whileOwned) {
         List<String> inside = deleter.prepare() ? directories(subject.named) : null;
         if (inside == null) {
             return;
@@ -201,7 +207,7 @@ public final class Collector {
         long deadline = ledger.now() + TIME_PER_TABLE.toMillis();
         Look look;
         do {
-            look = new Look(subject.rows, storage, dueThrough, Look.MAX_FILES);
+            look = new Look(subject.rows, whileOwned, dueThrough, Look.MAX_FILES);
         } while (look.carryOut(() -> directories(subject.named)) && !look.isWhole() && ledger.now() < deadline);
     }
 
@@ -230,6 +236,10 @@ public final class Collector {
     }
 
     Orphans orphans(Subject subject, Enrolment enrolment) {
+        return orphans(subject, enrolment, storage);
+    }
+
+    private static Orphans orphans(Subject subject, Enrolment enrolment, PacedStorage storage) {
         return new Orphans(subject.table, subject.rows, enrolment, storage, orphanAge(subject));
     }
 

@@ -136,7 +136,11 @@ public final class Janitor {
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
             case COLLECTION ->
-                drain(collector.tables(owns), LOOKS_AT_ONCE, owns, table -> attempt(() -> collector.collect(table)));
+                drain(
+                        collector.tables(owns),
+                        LOOKS_AT_ONCE,
+                        owns,
+                        table -> attempt(() -> collector.collect(table, owns)));
         }
     }
 

@@ -4,8 +4,10 @@ import com.google.common.collect.Streams;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.memory.Reservation;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileInfo;
@@ -19,15 +21,39 @@ public final class PacedStorage {
 
     private final Warehouse warehouse;
     private final Runnable budget;
-    private final Semaphore room = new Semaphore(FILES_AT_ONCE);
-    private final Semaphore cores = new Semaphore(Math.ceilDiv(CORES, 4));
-    private final LongAdder requests = new LongAdder();
-    private final LongAdder deletedFiles = new LongAdder();
+    private final BooleanSupplier isWanted;
+    private final Semaphore room;
+    private final Semaphore cores;
+    private final LongAdder requests;
+    private final LongAdder deletedFiles;
 
     /** @param budget returns once there is room for another request */
     public PacedStorage(Warehouse warehouse, Runnable budget) {
         this.warehouse = warehouse;
         this.budget = budget;
+        this.isWanted = () -> true;
+        this.room = new Semaphore(FILES_AT_ONCE);
+        this.cores = new Semaphore(Math.ceilDiv(CORES, 4));
+        this.requests = new LongAdder();
+        this.deletedFiles = new LongAdder();
+    }
+
+    private PacedStorage(PacedStorage shared, BooleanSupplier isWanted) {
+        this.warehouse = shared.warehouse;
+        this.budget = shared.budget;
+        this.isWanted = isWanted;
+        this.room = shared.room;
+        this.cores = shared.cores;
+        this.requests = shared.requests;
+        this.deletedFiles = shared.deletedFiles;
+    }
+
+    /**
+     * The same storage and budget for work that may become another node's. Its reads and listings then throw a
+     * {@link CancellationException}. A deletion that has passed its last check goes on.
+     */
+    public PacedStorage readingWhile(BooleanSupplier wanted) {
+        return new PacedStorage(this, wanted);
     }
 
     public long requests() {
@@ -48,9 +74,16 @@ public final class PacedStorage {
         requests.increment();
     }
 
+    private void paceRead() {
+        if (!isWanted.getAsBoolean()) {
+            throw new CancellationException();
+        }
+        pace();
+    }
+
     void read(String location, Consumer<AvroFile> reader) {
         holding(room, () -> {
-            pace();
+            paceRead();
             var _ = Reservation.apart(() -> {
                 reader.accept(AvroFile.fetch(location, warehouse));
                 return true;
@@ -70,7 +103,7 @@ public final class PacedStorage {
     Stream<FileInfo> list(String directory) {
         return Streams.mapWithIndex(warehouse.listAll(directory + "/"), (file, index) -> {
             if (index % FILES_PER_LISTING == 0) {
-                pace();
+                paceRead();
             }
             return file;
         });
