@@ -67,11 +67,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The collector deletes what only a managed table's expired snapshots reach, and nothing else. */
 class ManagedTablesTest {
     private static final TableIdentifier NAME = TableIdentifier.of(TestCatalog.NAMESPACE, "t");
+    private static final String NO_MERGES = "waybill.rebase.no-merges";
 
     /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
     private TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
@@ -698,6 +698,45 @@ class ManagedTablesTest {
         catalog.owner.sweep(Chore.COLLECTION, _ -> catalog.reads.isEmpty());
 
         assertThat(catalog.reads.size()).isBetween(1, 99);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void theListsAndManifestsThatARebaseReplacedGoAfterTheGraceAndALateResendIsStillAReplay(int format) {
+        Table table = catalog.create(
+                "t", properties(Managed.PROPERTY, "true", NO_MERGES, "true", "format-version", "" + format));
+        table.newAppend().appendFile(catalog.newFile(0)).commit();
+        Prepared late = Prepared.append(table, catalog.newFile(0))
+                .then(next ->
+                        next.newFastAppend().appendFile(catalog.newFile(0)).commit());
+        catalog.append("t");
+        assertThat(commit(late)).isEqualTo(200);
+
+        makeDue();
+        assertThat(catalog.files).contains(late.snapshot().manifestListLocation());
+        sweep(catalog.owner);
+
+        assertThat(Sets.filter(catalog.files, file -> !file.endsWith(".metadata.json")))
+                .isEqualTo(reached());
+        assertThat(commit(late)).isEqualTo(200);
+        assertThat(catalog.load("t").snapshots()).hasSize(4);
+    }
+
+    @Test
+    void aRebaseInATableThatIsNotManagedHandsTheCollectorNothing() {
+        Table table = catalog.create("t", properties(NO_MERGES, "true"));
+        table.newAppend().appendFile(catalog.newFile(0)).commit();
+        Prepared late = Prepared.append(table, catalog.newFile(0));
+        catalog.append("t");
+
+        assertThat(commit(late)).isEqualTo(200);
+
+        assertThat(collectorRows()).isZero();
+    }
+
+    private int commit(Prepared change) {
+        return catalog.send(Operation.COMMIT_TABLE, "t", change.request().toString())
+                .status();
     }
 
     private Reply load(String tag) {

@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import static io.waybill.catalog.simulation.Promise.EXACT_COLLECTION;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.names.Managed;
@@ -10,11 +11,14 @@ import io.waybill.catalog.upkeep.Collector.DryRun;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.StorageException;
+import io.waybill.tables.manifest.Manifests;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Holds the collector against {@link Reachability}, over the versions that the log made. It reads none of the collector's rows. */
@@ -70,11 +74,11 @@ final class CollectionChecker {
                 firstKept.atMillis() + GRACE.toMillis() <= world.scheduler.millis(),
                 "snapshots of %s are due within their hour",
                 name);
-        Set<String> unreached = Sets.difference(
-                reachedBy(versions, 0, run.dueThrough()), reachedBy(versions, run.dueThrough(), run.version()));
+        Set<String> kept = reachedBy(versions, run.dueThrough(), run.version());
+        Set<String> unreached = Sets.difference(reachedBy(versions, 0, run.dueThrough()), kept);
+        Set<String> mayGo = Sets.union(unreached, Sets.difference(replacedBy(versions, run.dueThrough()), kept));
         Set<String> listed = new TreeSet<>(run.files());
-        EXACT_COLLECTION.check(
-                unreached.containsAll(listed), "%s would lose %s", name, Sets.difference(listed, unreached));
+        EXACT_COLLECTION.check(mayGo.containsAll(listed), "%s would lose %s", name, Sets.difference(listed, mayGo));
         if (mayKeepFiles(versions)) {
             world.coverage.add("dry run may keep files");
             return;
@@ -113,6 +117,17 @@ final class CollectionChecker {
                         .filter(other -> other.id() != table.id() && seen.add(other))
                         .anyMatch(other -> isIn(table, other.metadata().location() + "/")
                                 || world.lake.reachedBy(other).stream().anyMatch(file -> isIn(table, file)));
+    }
+
+    /** What clients wrote for the snapshots that had landed by a version with a list of the catalog's. */
+    private Set<String> replacedBy(List<Made> versions, long through) {
+        Set<Long> rebuilt = versions.stream()
+                .filter(made -> made.head().version() <= through)
+                .flatMap(made -> made.table().metadata().snapshots().stream())
+                .filter(snapshot -> Manifests.isCatalogs(snapshot.manifestListLocation()))
+                .map(Snapshot::snapshotId)
+                .collect(Collectors.toSet());
+        return Maps.filterValues(world.writtenFor, rebuilt::contains).keySet();
     }
 
     /** What the snapshots reach that any version in a range had. */

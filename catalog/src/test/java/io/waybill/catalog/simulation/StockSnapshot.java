@@ -142,6 +142,7 @@ final class StockSnapshot {
     /** The names are the library's, so that the catalog guesses at the manifests. */
     private String newFile(String name) {
         written.add(base.metadata().location() + "/metadata/" + name);
+        world.writtenFor.put(written.getLast(), plan.snapshotId);
         return written.getLast();
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,9 @@ final class World {
     final History history = new History();
     final List<Attempt> attempts = new ArrayList<>();
     final List<Run> runs = new ArrayList<>();
+
+    /** For each list and manifest that a stock client has written, the id of its snapshot. */
+    final Map<String, Long> writtenFor = new HashMap<>();
 
     /** Versions whose metadata files someone has kept a note of. */
     final List<Version> registrable = new ArrayList<>();

@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
@@ -74,6 +75,7 @@ public final class Draft {
     private final Set<Long> expired = new HashSet<>();
     private final Set<String> restsOn = new LinkedHashSet<>();
     private long version;
+    private int discarded;
     private DraftLists lists;
     private long timeMillis;
     private @Nullable Definition definition;
@@ -149,6 +151,13 @@ public final class Draft {
     /** Whether the snapshots and statistics that it removes become {@link Uncollected}. */
     public boolean isCollected() {
         return rows.get(Uncollected.flagKey(tableId)) != null || grace.apply(definition()) != null;
+    }
+
+    /** In a managed table, whose writers cannot clean up, hands the collector those of their files that it has no use for. */
+    public void discard(Supplier<List<String>> files) {
+        if (grace.apply(definition()) != null) {
+            files.get().forEach(file -> Uncollected.addDiscarded(this, discarded++, file));
+        }
     }
 
     /** Gives a new table's first version, and so its metadata file, a number other than 1. */

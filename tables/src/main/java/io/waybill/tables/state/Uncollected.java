@@ -14,14 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The row of a snapshot or a statistics file that has left its table, and that the collector has yet to look at. The version
- * that removes it writes the row.
+ * that removes it writes the row. A writer's list or manifest that the catalog has replaced by its own counts as removed by
+ * the version that brought it.
  *
  * <p>While a table has any such row, every removal writes them, managed or not. A snapshot that went without one could share
  * files with an earlier row's, and would lose them before its own time was up.
  *
  * @param version the first of the table's versions that lacks it
- * @param ordinal that of its {@link Entry}
- * @param file the snapshot's list, or the statistics file
+ * @param ordinal that of its {@link Entry}, if it had one
+ * @param file the snapshot's list, or else the file itself
  */
 public record Uncollected(
         long version, long ordinal, String file, @Nullable Root snapshot) {
@@ -47,6 +48,11 @@ public record Uncollected(
 
     static void addStatistics(Draft draft, Entry entry) {
         add(draft, entry.ordinal(), entry.field("statistics-path"), null);
+    }
+
+    /** Its ordinal is one of the next version's, which nothing that this version removes can have. */
+    static void addDiscarded(Draft draft, int number, String file) {
+        add(draft, Entry.firstOrdinalOf(draft.receipt().version() + 1) + number, file, null);
     }
 
     private static void add(Draft draft, long ordinal, String file, @Nullable Root snapshot) {

@@ -10,8 +10,6 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
@@ -22,10 +20,6 @@ import org.apache.iceberg.SnapshotSummary;
  * wrong one. See journal/guessed-manifests.md.
  */
 final class GuessedManifests {
-    /** How Iceberg's Java library and PyIceberg name a list. Its manifests are {@code UUID-m0.avro} and so on. */
-    private static final Pattern LIST_NAME =
-            Pattern.compile("snap-\\d+-(?<attempt>\\d+)-(?<uuid>[\\p{XDigit}-]{36})\\.avro");
-
     private static final int MAX_GUESSES = 4;
 
     private final Manifests manifests;
@@ -38,9 +32,8 @@ final class GuessedManifests {
 
     /** Whether its list's name shows that its writer has tried before. Java counts attempts from 1, and PyIceberg from 0. */
     static boolean isRetry(SnapshotInfo snapshot) {
-        String location = snapshot.manifestList();
-        Matcher name = LIST_NAME.matcher(location.substring(location.lastIndexOf('/') + 1));
-        return name.matches() && !List.of("0", "1").contains(name.group("attempt"));
+        ListName name = ListName.of(snapshot);
+        return name != null && !List.of("0", "1").contains(name.attempt());
     }
 
     /** Does work that reads the snapshot's files. Only the first such work has guesses, and they end with it. */
@@ -70,9 +63,8 @@ final class GuessedManifests {
 
     /** They are all in the table's own directory for metadata, where whoever may commit to it may name any file. */
     private static List<String> likelyNames(SnapshotInfo snapshot, String directory) {
-        String list = snapshot.manifestList();
-        Matcher name = LIST_NAME.matcher(list.startsWith(directory) ? list.substring(directory.length()) : "");
-        if (!name.matches()) {
+        ListName name = ListName.of(snapshot);
+        if (name == null || !name.directory().equals(directory)) {
             return List.of();
         }
         // Not every writer counts its manifests.
@@ -81,7 +73,7 @@ final class GuessedManifests {
         // An append that merges manifests lists the result, and not the one that it wrote first.
         int first = replaced > 0 && snapshot.is(DataOperations.APPEND) ? 1 : 0;
         return LongStream.range(first, first + Math.clamp(created, 0, MAX_GUESSES))
-                .mapToObj(number -> directory + name.group("uuid") + "-m" + number + ".avro")
+                .mapToObj(number -> name.manifestPrefix() + number + ".avro")
                 .toList();
     }
 }

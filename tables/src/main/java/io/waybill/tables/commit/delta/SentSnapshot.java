@@ -421,6 +421,7 @@ public final class SentSnapshot {
         }
         ManifestRebaser.Result content =
                 ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, validated, uploads);
+        draft.discard(() -> replacedBy(content, read));
         return snapshots.build(
                 draft,
                 formatVersion,
@@ -431,6 +432,23 @@ public final class SentSnapshot {
                         : content,
                 files(read, content.contents()),
                 uploads);
+    }
+
+    /**
+     * Its list, and those of its manifests that it lands without. Only names show that a file was made for this commit
+     * alone, whereas an application may hold any other for a later one.
+     */
+    private List<String> replacedBy(ManifestRebaser.Result content, Delta read) {
+        ListName name = ListName.of(sent);
+        if (name == null) {
+            return List.of();
+        }
+        List<Manifest> written =
+                read.created().stream().map(SentFiles.Contents::manifest).toList();
+        Stream<String> unused = Delta.without(Delta.without(written, content.created()), content.kept()).stream()
+                .map(Manifest::path)
+                .filter(path -> path.startsWith(name.manifestPrefix()));
+        return Stream.concat(Stream.of(sent.manifestList()), unused).toList();
     }
 
     /** What it and its ancestors in the request change, as far as they have been read. */

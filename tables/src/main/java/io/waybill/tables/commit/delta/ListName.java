@@ -1,0 +1,28 @@
+package io.waybill.tables.commit.delta;
+
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a manifest list's location says, if it is named as Iceberg's Java library and PyIceberg do.
+ *
+ * @param directory ends in a slash
+ * @param commitUuid the manifests that its writer made for the commit are {@code UUID-m0.avro} and so on
+ */
+record ListName(String directory, String attempt, String commitUuid) {
+    private static final Pattern NAME = Pattern.compile("snap-\\d+-(\\d+)-([\\p{XDigit}-]{36})\\.avro");
+
+    static @Nullable ListName of(SnapshotInfo snapshot) {
+        String location = snapshot.manifestList();
+        int start = location.lastIndexOf('/') + 1;
+        Matcher name = NAME.matcher(location.substring(start));
+        return name.matches() ? new ListName(location.substring(0, start), name.group(1), name.group(2)) : null;
+    }
+
+    /** The location of each of the commit's manifests, up to its number. */
+    String manifestPrefix() {
+        return directory + commitUuid + "-m";
+    }
+}
