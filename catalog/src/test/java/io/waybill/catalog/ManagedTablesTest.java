@@ -640,8 +640,8 @@ class ManagedTablesTest {
 
         assertThat(listsRead.getFirst()).isGreaterThanOrEqualTo(80);
         assertThat(listsRead.getLast())
-                .as("the five that are due, their heir and the newest")
-                .isEqualTo(7);
+                .as("only the newest, since the five that are due reach nothing beyond their heirs")
+                .isEqualTo(1);
     }
 
     @ParameterizedTest

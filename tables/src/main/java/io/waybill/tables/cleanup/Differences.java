@@ -113,6 +113,9 @@ public final class Differences {
 
     /** Shows the differences of a batch of links, whose lists it reads once and holds together. */
     public void read(List<Link> batch, Visitor visitor) {
+        if (batch.isEmpty()) {
+            return; // It would show nothing of how long lists are.
+        }
         List<Root> snapshots = batch.stream()
                 .flatMap(link -> Stream.concat(Stream.of(link.snapshot), Stream.ofNullable(link.heir)))
                 .distinct()

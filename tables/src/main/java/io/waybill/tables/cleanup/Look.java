@@ -47,7 +47,7 @@ public final class Look {
     /** A larger difference is read again at each look, so that a command of them has at most 8 MB. */
     private static final int MAX_REMEMBERED_FILES = 32_000;
 
-    private static final int DIFFERENCES_PER_COMMAND = 32;
+    private static final int LARGE_DIFFERENCES_PER_COMMAND = 32;
 
     /** About how many an expired snapshot frees, with its list. */
     private static final int FILES_PER_SNAPSHOT = 4;
@@ -194,7 +194,12 @@ public final class Look {
         Differences differences = Differences.ofWhatIsLeft(storage);
         Set<Root> heirsLeft = new LinkedHashSet<>();
         for (List<Link> batch : differences.batches(chain)) {
-            differences.read(batch, (_, level, file) -> add(level, file));
+            // Most snapshots have nothing beyond their heirs, which an earlier look has found. An error here only
+            // leaves files.
+            List<Link> differing = batch.stream()
+                    .filter(link -> !List.of().equals(rows.recall(link)))
+                    .toList();
+            differences.read(differing, (_, level, file) -> add(level, file));
             for (Link link : batch) {
                 take(Objects.requireNonNull(untaken.remove(link.snapshot())), Level.LIST);
                 heirsLeft.remove(link.snapshot());
@@ -284,7 +289,8 @@ public final class Look {
                 edits.add(rows.remembering(link.snapshot(), link.heir(), found.get(link)));
             }
         }
-        Lists.partition(edits, DIFFERENCES_PER_COMMAND).forEach(rows::write);
+        int perCommand = found.size() <= MAX_REMEMBERED_FILES ? batch.size() : LARGE_DIFFERENCES_PER_COMMAND;
+        Lists.partition(edits, perCommand).forEach(rows::write);
     }
 
     private static List<Root> snapshotsIn(List<Uncollected> removed) {
