@@ -87,6 +87,8 @@ class ManagedTablesTest {
         Random random = new Random(seed);
         RandomHistory history = new RandomHistory(catalog, 1 + seed % 3, properties(Managed.PROPERTY, "true"), random);
         for (int round = 0; round < 4; round++) {
+            // A table in which the last round found nothing due gets no visit for so long.
+            catalog.advance(Duration.ofMinutes(5));
             history.grow(15);
             Set<String> before = reached();
             double share = random.nextDouble();
