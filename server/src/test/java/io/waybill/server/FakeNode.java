@@ -29,6 +29,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -95,18 +96,20 @@ final class FakeNode implements Messenger, AutoCloseable {
                             protected long runnable() {
                                 return busy ? Long.MAX_VALUE : 0;
                             }
-                        }),
+                        },
+                        limits.placesInLine()),
                 this,
                 limits.buffers(),
                 new ReplyCache(() -> true));
-        List<Route> routes = new IcebergApi(
+        List<Route> routes = new ArrayList<>(new IcebergApi(
                         router::route,
                         () -> CompletableFuture.completedFuture(
                                 Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
                         Map.of("s3.endpoint", "http://127.0.0.1:1"),
                         List.of("s3://warehouse", "prod"),
                         null)
-                .routes();
+                .routes());
+        routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));
         int port = new Listener(routes, new OpenGate(List.of()), limits)
                 .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));
         uri = URI.create("http://127.0.0.1:" + port);

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,7 @@ final class Exchange {
             Routes.Match match = routes.match(request.method().name(), String.valueOf(request.path()), plusIsSpace);
             Route route = match.route();
             if (isForTheCatalog(route) && isFirstOnItsConnection() && lag.storm.refusesNext()) {
-                reject(SHED.with("Retry-After", ThreadLocalRandom.current().nextInt(1, LONGEST_AWAY_SECONDS + 1)));
+                reject(sendAway(SHED));
                 return;
             }
             Call head = new Call(
@@ -100,9 +101,10 @@ final class Exchange {
         if (expectsContinue(request)) {
             request.response().writeContinue();
         }
+        Executor start = isForTheCatalog(route) ? lag::whenCurrent : Runnable::run;
         request.exceptionHandler(_ -> stopReceiving())
                 .handler(chunk -> orReject(() -> append(route, chunk)))
-                .endHandler(_ -> lag.whenCurrent(() -> dispatch(route, head)));
+                .endHandler(_ -> start.execute(() -> dispatch(route, head)));
     }
 
     private void append(Route route, Buffer chunk) {
@@ -213,6 +215,11 @@ final class Exchange {
         }
     }
 
+    /** Spreads the returns of a crowd whose size is not known. */
+    static Reply sendAway(Reply refusal) {
+        return refusal.with("Retry-After", ThreadLocalRandom.current().nextInt(1, LONGEST_AWAY_SECONDS + 1));
+    }
+
     private static boolean expectsContinue(HttpServerRequest request) {
         return request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true);
     }
@@ -221,7 +228,7 @@ final class Exchange {
         hangUp(request, rejection.reply());
     }
 
-    private static void hangUp(HttpServerRequest request, Reply reply) {
+    static void hangUp(HttpServerRequest request, Reply reply) {
         request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         new ReplyWriter(request, reply).send(request.connection()::close);
     }

@@ -13,6 +13,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.ServerSSLOptions;
 import io.vertx.core.net.impl.ConnectionBase;
+import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,8 @@ import java.util.function.Supplier;
 public final class Listener {
     private static final int MAX_HEAD = 32 << 10;
     private static final int IDLE_IN_PATIENCES = 30;
+    private static final Reply CROWDED =
+            Reply.error(Problem.OVERLOADED, "This node has too many connections (limits.connections)");
 
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private final ConnectionLimiter connections;
@@ -39,6 +42,11 @@ public final class Listener {
     public record Limits(int threads, int connections, BufferLimiter buffers, Duration patience) {
         public Limits(int threads, int connections, long bufferedBytes) {
             this(threads, connections, new BufferLimiter(bufferedBytes), Duration.ofSeconds(20));
+        }
+
+        /** The other connections are for requests that are being served, and for those that idle in clients' pools. */
+        public int placesInLine() {
+            return Math.ceilDiv(connections, 3);
         }
     }
 
@@ -98,14 +106,21 @@ public final class Listener {
 
     private void requested(HttpServerRequest request, LoopLag lag) {
         String path = String.valueOf(request.path());
-        if (path.startsWith("/v1/") && !path.startsWith("/v1/admin/") && !path.equals("/v1/nodes")) {
-            request.response()
-                    .headersEndHandler(_ -> statuses.accept(request.response().getStatusCode()));
-        }
-        if (!connections.admits(request.connection())) {
-            Exchange.hangUp(
-                    request,
-                    new Rejection(Problem.OVERLOADED, "This node has too many connections (limits.connections)"));
+        boolean isApi = path.startsWith("/v1/");
+        boolean isWork = isApi && !path.startsWith("/v1/admin/") && !path.equals("/v1/nodes");
+        request.response().headersEndHandler(_ -> {
+            if (isWork) {
+                statuses.accept(request.response().getStatusCode());
+            }
+            if (connections.givesWay(request.connection())) {
+                request.response()
+                        .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
+                        .bodyEndHandler(_ -> request.connection().close());
+            }
+        });
+        // A load balancer whose check was refused would take the node for sick, and send all its requests again.
+        if (!connections.admits(request.connection()) && isApi) {
+            Exchange.hangUp(request, Exchange.sendAway(CROWDED));
             return;
         }
         if (draining) {

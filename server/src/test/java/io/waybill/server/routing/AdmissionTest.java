@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** The line before a core that is taken until the test frees it. A request's table has its client's name. */
 class AdmissionTest {
     private static final int CROWD = 100;
+    private static final int PLACES = 5000;
 
     private final ModelNode core = new ModelNode(1);
     private final List<String> served = new ArrayList<>();
@@ -34,7 +35,8 @@ class AdmissionTest {
                 return Reply.noContent();
             },
             request -> request.name().equals("replay"),
-            core);
+            core,
+            PLACES);
 
     @BeforeEach
     void takeTheCore() {
@@ -156,7 +158,19 @@ class AdmissionTest {
                         .filter(CompletableFuture::isDone)
                         .map(reply -> reply.resultNow().headers().get("Retry-After"))
                         .distinct())
-                .containsExactly("1", "2", "3", "4", "5", "6");
+                .containsExactly("1", "2", "3", "4", "5", "6", "7", "8");
+    }
+
+    @Test
+    void aFullLineSendsAwayOnlyThoseWhomItWouldServeLast() {
+        CompletableFuture<Reply> load = send(LOAD_TABLE, "reader");
+        List<CompletableFuture<Reply>> appends = sendMany(PLACES, APPEND, "writer");
+        CompletableFuture<Reply> prepared = send(COMMIT_TABLE, "prepared");
+        pass(3000);
+
+        assertThat(load.resultNow().status()).isEqualTo(429);
+        assertThat(appends).filteredOn(CompletableFuture::isDone).containsExactly(appends.getLast());
+        assertThat(prepared).isNotDone();
     }
 
     @Test

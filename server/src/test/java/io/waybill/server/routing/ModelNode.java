@@ -102,8 +102,12 @@ final class ModelNode extends Cores {
     boolean hasRule = true;
 
     ModelNode(long seed) {
+        this(seed, Integer.MAX_VALUE);
+    }
+
+    ModelNode(long seed, int places) {
         random = new SplittableRandom(seed);
-        admission = new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), this);
+        admission = new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), this, places);
     }
 
     void offer(Group group, int perSecond, int fromSecond, int toSecond) {
