@@ -238,7 +238,7 @@ public final class ClusterPlan {
         if (config.keySet().stream().noneMatch(key -> key.startsWith("client."))) {
             properties.put("auth.share-client-secrets", "true");
         }
-        properties.put("http.threads", Integer.toString(coresEach() / 2));
+        properties.put("http.threads", Integer.toString(coresEach()));
         properties.putAll(config);
         Path file = Path.of(data + ".properties");
         try (Writer out = Files.newBufferedWriter(file)) {

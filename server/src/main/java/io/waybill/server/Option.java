@@ -93,7 +93,11 @@ enum Option {
     AUDIT_SIZE("audit.size", "10GB"),
     HTTP_BIND("http.bind", ""),
     ALLOWED_HOSTS("http.allowed-hosts", ""),
-    HTTP_THREADS("http.threads", String.valueOf(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8)));
+    /**
+     * A busy machine is shared out by thread, and each core has a carrier for requests. Fewer loops would get too little of
+     * it, and a backlog would wait in the sockets, where admission cannot see it (journal/congestion-collapse.md).
+     */
+    HTTP_THREADS("http.threads", String.valueOf(Math.min(Runtime.getRuntime().availableProcessors(), 32)));
 
     final String key;
     final @Nullable String fallback;

@@ -202,31 +202,6 @@ class HttpTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {10, 3 << 20})
-    void nearTheLimitOfConnectionsAReplyArrivesWholeAndEndsItsConnection(int bytes) throws Exception {
-        try (FakeNode tight = node(new Listener.Limits(1, 8, 1 << 30))) {
-            CompletableFuture<Reply> held = new CompletableFuture<>();
-            tight.catalog = request -> request.operation().mutates()
-                    ? held.join()
-                    : new Reply(200, Map.of(), "x".repeat(bytes).getBytes(UTF_8), false);
-            for (int i = 0; i < 7; i++) {
-                var _ = tight.start("POST", TABLE, new byte[1]);
-                tight.served.take();
-            }
-
-            try (Socket last = new Socket(InetAddress.getLoopbackAddress(), tight.uri.getPort())) {
-                last.setSoTimeout(20_000);
-                last.getOutputStream().write(("GET " + TABLE + " HTTP/1.1\r\nHost: localhost\r\n\r\n").getBytes(UTF_8));
-                String[] reply = new String(last.getInputStream().readAllBytes(), UTF_8).split("\r\n\r\n", 2);
-                assertThat(reply[0]).contains(" 200 ").containsIgnoringCase("Connection: close");
-                assertThat(reply[1].length()).isEqualTo(bytes);
-            } finally {
-                held.complete(Reply.noContent());
-            }
-        }
-    }
-
     @Test
     void anIdleConnectionGivesWayWhenThereAreTooMany() throws IOException {
         try (FakeNode tight = node(new Listener.Limits(1, 1, 1 << 20))) {

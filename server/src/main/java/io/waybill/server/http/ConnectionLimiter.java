@@ -40,14 +40,6 @@ final class ConnectionLimiter {
     }
 
     /**
-     * Whether a connection must close after the reply that is about to leave. Near the limit that keeps room for
-     * newcomers, who would otherwise be refused for the sake of connections that idle in other clients' pools.
-     */
-    boolean givesWay(HttpConnection connection) {
-        return lastRequestNanos.size() > limit - limit / 8 || !lastRequestNanos.containsKey(connection);
-    }
-
-    /**
      * Closes each idle connection once its last request is answered. When there are many that is soon: clients' pools keep
      * what they opened in a burst, which would lock everyone else out long after it.
      */

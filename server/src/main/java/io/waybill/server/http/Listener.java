@@ -107,23 +107,17 @@ public final class Listener {
     private void requested(HttpServerRequest request, LoopLag lag) {
         String path = String.valueOf(request.path());
         boolean isApi = path.startsWith("/v1/");
-        boolean isWork = isApi && !path.startsWith("/v1/admin/") && !path.equals("/v1/nodes");
-        request.response().headersEndHandler(_ -> {
-            if (isWork) {
-                statuses.accept(request.response().getStatusCode());
-            }
-            if (connections.givesWay(request.connection())) {
-                request.response()
-                        .putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE)
-                        .bodyEndHandler(_ -> request.connection().close());
-            }
-        });
+        if (isApi && !path.startsWith("/v1/admin/") && !path.equals("/v1/nodes")) {
+            request.response()
+                    .headersEndHandler(_ -> statuses.accept(request.response().getStatusCode()));
+        }
+        boolean isOneTooMany = !connections.admits(request.connection());
         // A load balancer whose check was refused would take the node for sick, and send all its requests again.
-        if (!connections.admits(request.connection()) && isApi) {
+        if (isOneTooMany && isApi) {
             Exchange.hangUp(request, Exchange.sendAway(CROWDED));
             return;
         }
-        if (draining) {
+        if (draining || isOneTooMany) {
             request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);
         }
         new Exchange(request, limits.buffers(), gate, lag).begin(routes);
