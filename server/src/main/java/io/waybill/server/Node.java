@@ -152,11 +152,7 @@ public final class Node implements AutoCloseable {
 
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
         events = new Events(ledger, Platform.system(this::commitDelay));
-        admission = new Admission(
-                access.atOwner(metrics.atOwner(catalog::handle)),
-                catalog::isReplay,
-                new Cores(),
-                limits.placesInLine());
+        admission = new Admission(access.atOwner(metrics.atOwner(catalog::handle)), catalog::isReplay, new Cores());
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);

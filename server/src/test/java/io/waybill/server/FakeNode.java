@@ -96,8 +96,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                             protected long runnable() {
                                 return busy ? Long.MAX_VALUE : 0;
                             }
-                        },
-                        limits.placesInLine()),
+                        }),
                 this,
                 limits.buffers(),
                 new ReplyCache(() -> true));

@@ -43,11 +43,6 @@ public final class Listener {
         public Limits(int threads, int connections, long bufferedBytes) {
             this(threads, connections, new BufferLimiter(bufferedBytes), Duration.ofSeconds(20));
         }
-
-        /** The other connections are for requests that are being served, and for those that idle in clients' pools. */
-        public int placesInLine() {
-            return Math.ceilDiv(connections, 3);
-        }
     }
 
     public Listener(List<Route> routes, Gate gate, Limits limits) {

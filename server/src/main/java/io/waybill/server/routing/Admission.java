@@ -41,12 +41,10 @@ public final class Admission {
     static final int FLOOD_READS = 100;
     /** One start in this many goes to the oldest request, so that no rank starves. */
     private static final int TURNS = 4;
-    /** A busy reader gets none of a line's places beyond these. */
-    private static final int PLACES_FOR_BUSY_READERS = 4096;
+    /** Beyond this many a busy reader waits only briefly, since each holds a connection and those must not run out. */
+    private static final int LONG_LINE = 4096;
     /** About what a core can serve, so that it is neither idle nor busy with refusing them again. */
     private static final int RETURNS_PER_CORE_SECOND = 1000;
-    /** A full line keeps the cores busy, and each return pushes another request out. These fit the oldest requests' turns. */
-    private static final int RETURNS_TO_A_FULL_LINE = RETURNS_PER_CORE_SECOND / TURNS / 2;
 
     private static final long SECOND = 1_000_000_000;
     private static final long SWEEP_PAUSE = SECOND / 40;
@@ -63,8 +61,6 @@ public final class Admission {
     private final Capacity capacity;
     /** Requests of a lower rank start at once. */
     private final double lowestRankHeld;
-    /** A request that has so many ahead of it waits only briefly. */
-    private final int places;
 
     private final LoadingCache<String, Habits> clients =
             Caffeine.newBuilder().maximumSize(20_000).executor(Runnable::run).build(_ -> new Habits());
@@ -106,11 +102,9 @@ public final class Admission {
      * An owner's line.
      *
      * @param isReplay whether a request is decided already, which may read the disk; those are never refused
-     * @param places how many requests may wait for long. Each holds a connection, and a node that runs out of those
-     *     refuses by chance, and pays for a new connection each time
      */
-    public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores, int places) {
-        this(cores, REPLAY, places, isReplay, (request, reply) -> {
+    public Admission(Function<Request, Reply> catalog, Predicate<Request> isReplay, Cores cores) {
+        this(cores, REPLAY, isReplay, (request, reply) -> {
             Stages stages = new Stages(System::nanoTime);
             // This skips the work if the reply was cancelled, as it is when the node gives up its tables.
             return () -> {
@@ -122,11 +116,9 @@ public final class Admission {
     private Admission(
             Capacity capacity,
             double lowestRankHeld,
-            int places,
             Predicate<Request> isReplay,
             BiFunction<Request, CompletableFuture<Reply>, Runnable> workOf) {
         this.lowestRankHeld = lowestRankHeld;
-        this.places = places;
         this.workOf = workOf;
         this.isReplay = request -> request.operation().mutates() && isReplay.test(request);
         this.capacity = capacity;
@@ -140,7 +132,7 @@ public final class Admission {
      */
     public static Admission atEntry(
             Function<Request, CompletableFuture<Reply>> router, Predicate<Request> isReplay, Loops loops) {
-        return new Admission(loops, FLOOD_READS, PLACES_FOR_BUSY_READERS, isReplay, (request, reply) -> () -> {
+        return new Admission(loops, FLOOD_READS, isReplay, (request, reply) -> () -> {
             var _ = CompletableFuture.completedFuture(request)
                     .thenCompose(router)
                     .handle((answer, failure) ->
@@ -235,17 +227,13 @@ public final class Admission {
     /** Refuses those who have waited long enough, and finds the replays among the newcomers. */
     private void sweep(long now) {
         long longest = 0;
-        int ahead = 0;
-        for (Waiter it : byRank) {
+        for (Waiter it : byAge) {
             boolean readsMuch = it.rank > FEW_READS;
             longest = Math.max(longest, readsMuch ? 0 : now - it.since);
-            boolean hasPlace = ahead < (readsMuch ? Math.min(places, PLACES_FOR_BUSY_READERS) : places);
-            if (now - it.since >= (hasPlace ? it.habits.patience(now) : Habits.SHORTEST_WAIT)) {
-                refuse(it, now, hasPlace ? RETURNS_PER_CORE_SECOND : RETURNS_TO_A_FULL_LINE);
-                continue;
-            }
-            ahead++;
-            if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
+            long patience = readsMuch && waiting.size() > LONG_LINE ? Habits.SHORTEST_WAIT : it.habits.patience(now);
+            if (now - it.since >= patience) {
+                refuse(it, now);
+            } else if (it.since - sweptAt >= 0 && isReplay.test(it.request) && byRank.remove(it)) {
                 byRank.add(new Waiter(
                         it.request, it.habits, REPLAY, it.number, it.firstNumber, it.since, it.work, it.reply));
             }
@@ -255,7 +243,7 @@ public final class Admission {
     }
 
     /** Iceberg's client waits exactly as long as it is told, so the returns of a crowd are spread over seconds. */
-    private void refuse(Waiter waiter, long now, int returnsPerCoreSecond) {
+    private void refuse(Waiter waiter, long now) {
         boolean isDecided = isReplay.test(waiter.request);
         if (!take(waiter)) {
             return;
@@ -263,8 +251,8 @@ public final class Admission {
             start(waiter);
             return;
         }
-        long away =
-                Math.clamp(lastReturn - now + SECOND / returnsPerCoreSecond / capacity.count(), SECOND, LONGEST_AWAY);
+        long away = Math.clamp(
+                lastReturn - now + SECOND / RETURNS_PER_CORE_SECOND / capacity.count(), SECOND, LONGEST_AWAY);
         lastReturn = now + away;
         turnAway(waiter, away / SECOND);
     }

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 /** The line before a core that is taken until the test frees it. A request's table has its client's name. */
 class AdmissionTest {
     private static final int CROWD = 100;
-    private static final int PLACES = 5000;
 
     private final ModelNode core = new ModelNode(1);
     private final List<String> served = new ArrayList<>();
@@ -35,8 +34,7 @@ class AdmissionTest {
                 return Reply.noContent();
             },
             request -> request.name().equals("replay"),
-            core,
-            PLACES);
+            core);
 
     @BeforeEach
     void takeTheCore() {
@@ -158,19 +156,7 @@ class AdmissionTest {
                         .filter(CompletableFuture::isDone)
                         .map(reply -> reply.resultNow().headers().get("Retry-After"))
                         .distinct())
-                .containsExactly("1", "2", "3", "4", "5", "6", "7", "8");
-    }
-
-    @Test
-    void aFullLineSendsAwayOnlyThoseWhomItWouldServeLast() {
-        CompletableFuture<Reply> load = send(LOAD_TABLE, "reader");
-        List<CompletableFuture<Reply>> appends = sendMany(PLACES, APPEND, "writer");
-        CompletableFuture<Reply> prepared = send(COMMIT_TABLE, "prepared");
-        pass(3000);
-
-        assertThat(load.resultNow().status()).isEqualTo(429);
-        assertThat(appends).filteredOn(CompletableFuture::isDone).containsExactly(appends.getLast());
-        assertThat(prepared).isNotDone();
+                .containsExactly("1", "2", "3", "4", "5", "6");
     }
 
     @Test

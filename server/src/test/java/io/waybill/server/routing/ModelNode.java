@@ -102,12 +102,8 @@ final class ModelNode extends Cores {
     boolean hasRule = true;
 
     ModelNode(long seed) {
-        this(seed, Integer.MAX_VALUE);
-    }
-
-    ModelNode(long seed, int places) {
         random = new SplittableRandom(seed);
-        admission = new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), this, places);
+        admission = new Admission(_ -> Reply.noContent(), request -> decided.contains(request.caller()), this);
     }
 
     void offer(Group group, int perSecond, int fromSecond, int toSecond) {

@@ -24,11 +24,9 @@ class OverloadModelTest {
     private final Group loads = new Group("loads", LOAD_TABLE);
     private final List<Group> all = List.of(appends, stock, loads);
     private final ModelNode node;
-    private final ModelNode withShortLine;
 
     OverloadModelTest(long seed) {
         node = new ModelNode(seed);
-        withShortLine = new ModelNode(seed, 500);
     }
 
     @Test
@@ -116,20 +114,6 @@ class OverloadModelTest {
         node.run(70 * SECOND);
 
         assertThat(List.of(refreshed, stock, loads)).extracting(Group::gaveUp).containsOnly(0L);
-    }
-
-    @Test
-    void aBacklogThatOutgrowsTheLineCostsFewRefusalsAndNobodyGivesUp() {
-        Group refreshed = new Group("refreshed", LOAD_TABLE, APPEND);
-        loads.clients = 20;
-        withShortLine.offer(refreshed, 400, 0, 15);
-        withShortLine.offer(stock, 270, 0, 15);
-        withShortLine.offer(loads, 670, 0, 15);
-        withShortLine.run(50 * SECOND);
-
-        assertThat(List.of(refreshed, stock, loads)).extracting(Group::gaveUp).containsOnly(0L);
-        assertThat(refreshed.refusals + stock.refusals + loads.refusals)
-                .isLessThan(refreshed.jobs.size() + stock.jobs.size());
     }
 
     @Test
