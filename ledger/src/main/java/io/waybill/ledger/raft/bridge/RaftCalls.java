@@ -22,9 +22,11 @@ import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import com.google.common.base.Throwables;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.engine.CommitGate;
 import io.waybill.ledger.raft.engine.ExtraField;
@@ -164,7 +166,10 @@ public final class RaftCalls implements RpcClient {
 
     static <T> T parse(byte[] bytes, Parser<T> parser) {
         try {
-            return parser.parseFrom(bytes);
+            // The message shares the reply's bytes, which saves a copy of each piece of a checkpoint.
+            CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
+            in.enableAliasing(true);
+            return parser.parseFrom(in);
         } catch (InvalidProtocolBufferException e) {
             throw new IllegalStateException(e);
         }

@@ -10,13 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class FilePrefetchTest {
     @Test
-    void aNonVoterAsksForNoPieceBeforeItIsNeeded() {
-        assertThat(offsetsAskedForThreePieces(false)).containsExactly(0L, 1L, 2L);
+    void aNonVoterKeepsFourPiecesUnderWay() {
+        assertThat(offsetsAskedForThreePieces(false)).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
     }
 
     @Test
-    void aVoterAsksForEightPiecesAheadAndForEachOnce() {
-        assertThat(offsetsAskedForThreePieces(true)).hasSize(11).doesNotHaveDuplicates();
+    void aVoterKeeps36PiecesUnderWayAndAsksForEachOnce() {
+        assertThat(offsetsAskedForThreePieces(true)).hasSize(38).doesNotHaveDuplicates();
     }
 
     private static List<Long> offsetsAskedForThreePieces(boolean forVoter) {
