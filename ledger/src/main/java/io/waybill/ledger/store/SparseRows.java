@@ -64,7 +64,6 @@ final class SparseRows {
         if (!relevant.isEmpty()) {
             lock.writeLock().lock();
             try {
-                Arrays.stream(tags).forEach(tag -> tag.isBare = false);
                 relevant.forEach(this::apply);
             } finally {
                 lock.writeLock().unlock();
@@ -74,7 +73,6 @@ final class SparseRows {
             if (tag.keys == null && tag.misses.get() >= tag.missesToLoad) {
                 tag.load(stored);
             }
-            tag.isBare = tag.keys != null && tag.keys.isEmpty();
         }
     }
 
@@ -110,18 +108,13 @@ final class SparseRows {
         /** This is null unless it has every key of the tag. The lock guards its content. */
         volatile @Nullable NavigableSet<byte[]> keys;
 
-        /** True only if the tag has no row and no write is being applied. That is usual, and spares readers the lock. */
-        volatile boolean isBare;
-
         Tag(int value) {
             this.value = value;
         }
 
         /** A null {@code to} asks about the one key {@code from}. */
         boolean isKnownEmpty(byte[] from, byte @Nullable [] to) {
-            if (isBare) {
-                return true;
-            } else if (keys == null) {
+            if (keys == null) {
                 return false;
             }
             lock.readLock().lock();

@@ -84,8 +84,6 @@ final class Tuning {
                 .setBlockCache(cache)
                 .setFilterPolicy(new BloomFilter(10))
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
-                .setPartitionFilters(true)
-                // A look for an absent row asks each of the newest files, which are few and small.
-                .setPinL0FilterAndIndexBlocksInCache(true);
+                .setPartitionFilters(true);
     }
 }
