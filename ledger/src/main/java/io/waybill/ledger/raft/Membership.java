@@ -15,6 +15,7 @@ import io.waybill.ledger.raft.net.Topic;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -89,10 +90,19 @@ public final class Membership {
         remove(id);
     }
 
+    /** The heir can lose its election, so each later leader is asked again. The log takes nothing meanwhile, so only once. */
     public void moveLeader(String id) {
         Member member = member(id);
-        askLeader(RosterChanges.LEAD, member.toString());
-        await(() -> member.equals(leadership.leaderInTouch()), id + " has not taken over");
+        AtomicLong askedInTerm = new AtomicLong(-1);
+        await(
+                () -> {
+                    long term = leadership.term();
+                    if (askedInTerm.getAndSet(term) < term) {
+                        askLeader(RosterChanges.LEAD, member.toString());
+                    }
+                    return member.equals(leadership.leaderInTouch());
+                },
+                id + " has not taken over");
     }
 
     /** If this node leads, passes that to the eligible voter that is furthest on, and waits a moment for it to take over. */

@@ -14,11 +14,13 @@ import io.waybill.ledger.raft.guard.DiskGuard;
 import io.waybill.ledger.raft.guard.LedgerClock;
 import io.waybill.ledger.raft.net.Frame;
 import io.waybill.ledger.raft.net.Network;
+import io.waybill.ledger.raft.net.Topic;
 import io.waybill.ledger.raft.net.Topic.Lane;
 import java.lang.reflect.Field;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 
 /** One TCP connection that a node has open to another. Its faults last as long as it does, and spare its successor. */
@@ -71,6 +73,17 @@ record Connection(String to, Lane lane, Channel channel) {
                 lost = lost || first.test((Frame) frame);
                 var _ = lost ? written.setSuccess() : context.write(frame, written);
             }
+        });
+    }
+
+    /** Takes a step just before the first order to take over goes out, which still arrives. */
+    void beforeHandOver(Runnable step) {
+        AtomicBoolean taken = new AtomicBoolean();
+        loseRequestsFrom(frame -> {
+            if (reach(Topic.TAKE_OVER, "code").equals(frame.code()) && !taken.getAndSet(true)) {
+                step.run();
+            }
+            return false;
         });
     }
 

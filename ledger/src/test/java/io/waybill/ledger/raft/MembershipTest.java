@@ -138,6 +138,28 @@ class MembershipTest {
     }
 
     @Test
+    void aMoveOfTheLeaderOutlastsAnElectionThatItsHeirLoses() {
+        try (TestCluster cluster = new TestCluster(root, 3)) {
+            cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(2));
+            RaftLedger leader = cluster.startAll().node(cluster.leader());
+            String heir = cluster.others(leader.status().leader()).getFirst();
+            long term = leader.status().term();
+            Connection.between(leader, heir, Topic.Lane.CONTROL)
+                    .forEach(link -> link.beforeHandOver(() -> cluster.isolate(heir)));
+
+            var move = CompletableFuture.runAsync(() -> leader.membership().moveLeader(heir));
+            await().until(() -> Connection.engineOf(cluster.node(heir)).term() > term);
+            Connection.engineOf(leader).spendVote(term + 1);
+            await().until(() -> leader.status().term() > term);
+            cluster.time.stop(); // The heir may take any time to catch up.
+            cluster.heal();
+
+            assertThat(move).succeedsWithin(1, MINUTES);
+            assertThat(cluster.leader()).isEqualTo(heir);
+        }
+    }
+
+    @Test
     @Timeout(value = 2, unit = MINUTES, threadMode = SEPARATE_THREAD)
     void aPlannedStopLeavesALeaderBehind() {
         try (TestCluster cluster = new TestCluster(root, 3)) {
