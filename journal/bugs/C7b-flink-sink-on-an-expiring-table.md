@@ -7,5 +7,5 @@
 - **First fix, undone:** fetch the history at once if the version has no file. The tester `t-late1`, a model, showed that an appender then downloads a hot
   table's whole history at each load, and runs out of memory.
 - **Fix:** `operations().current()` moves the table object to the latest version when its own can no longer be shown whole.
-- **Test:** `LongHistoryTest.itsOperationsMoveOnToTheLatestVersion`.
+- **Test:** `LongHistoryTest.theOperationsOfAVersionFromBeforeAnExpiryMoveOnToTheLatest`.
 - **Cost:** in that one case a table object changes its version without a refresh.

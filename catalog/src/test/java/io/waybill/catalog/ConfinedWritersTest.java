@@ -90,7 +90,7 @@ class ConfinedWritersTest extends OnOneTable {
     }
 
     @Test
-    void itsOwnCommitIsRebasedOverAManifestThatAnAdminBroughtIn() {
+    void aConfinedCommitIsRebasedOverAManifestThatAnAdminBroughtIn() {
         DataFile first = Lake.file(table);
         DataFile rival = Lake.file(table);
         DataFile own = Lake.file(table);

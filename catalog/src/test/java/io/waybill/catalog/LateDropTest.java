@@ -17,7 +17,7 @@ class LateDropTest {
     private final DataFile file = catalog.newFile(0);
 
     @Test
-    void itsPurgeWaitsForThatBackupsHold() {
+    void theLateDropsPurgeWaitsForTheHoldOfABackupThatHasTheTable() {
         catalog.create("t", Map.of("write.data.path", catalog.warehouse + "/data"))
                 .newFastAppend()
                 .appendFile(file)

@@ -27,21 +27,21 @@ class RacingReplaceTest {
             Map.of());
 
     @Test
-    void itsSchemasNumberIsTaken() {
+    void aReplaceIsRefusedIfItsSchemasNumberIsTaken() {
         String replace = replace(SCHEMA.select("part"), TestCatalog.SPEC, SortOrder.unsorted());
         table.updateSchema().renameColumn("id", "number").commit();
         assertRefused(replace, "schema");
     }
 
     @Test
-    void itsSpecsNumberIsTaken() {
+    void aReplaceIsRefusedIfItsSpecsNumberIsTaken() {
         String replace = replace(SCHEMA, TestCatalog.SPEC, SortOrder.unsorted());
         table.updateSpec().removeField("part").removeField("id_bucket").commit();
         assertRefused(replace, "partition spec");
     }
 
     @Test
-    void itsSortOrdersNumberIsTaken() {
+    void aReplaceIsRefusedIfItsSortOrdersNumberIsTaken() {
         String replace =
                 replace(SCHEMA, FLAT, SortOrder.builderFor(SCHEMA).asc("id").build());
         table.replaceSortOrder().desc("part").commit();

@@ -424,7 +424,7 @@ class HonestOutcomesTest extends OnACluster {
     }
 
     @Test
-    void itsOwnWithdrawalDoesNotStopAWorkerThoughTheReplyWasLost() {
+    void aWorkerIsNotStoppedByItsOwnWithdrawalThoughTheReplyWasLost() {
         OverwriteFiles update = replaceOld(
                 unreliable(() -> {}).table(name).under(Commit.create()).newOverwrite());
         losesRequest = true;

@@ -250,7 +250,7 @@ class LongHistoryTest extends OnACluster {
 
     /** Flink's sink loads a table when the job starts, and asks for its metadata at the first checkpoint. */
     @Test
-    void itsOperationsMoveOnToTheLatestVersion() {
+    void theOperationsOfAVersionFromBeforeAnExpiryMoveOnToTheLatest() {
         IntStream.range(0, 5).forEach(_ -> writer.newAppend().commit());
         Table table = catalog.loadTable(name);
         expireAllButTheHead();

@@ -215,7 +215,7 @@ class OtherChangesTest extends OnACluster {
     }
 
     @Test
-    void itsKeyDoesNotSayCommittedEither() {
+    void theKeyOfAnotherChangeUnderTheSameNumberDoesNotSayCommitted() {
         nameCommits(true);
         commit(it -> it.newDelete().deleteFile(first).commit());
         Commit other = sameCommit.get();

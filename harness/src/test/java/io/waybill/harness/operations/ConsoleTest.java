@@ -120,7 +120,7 @@ class ConsoleTest {
     }
 
     @Test
-    void itsOwnErrorIsNotBlamedOnTheNode() {
+    void theConsolesOwnErrorIsNotBlamedOnTheNode() {
         browser.run("window.fetch = async () => new Response('{}')").awaitText("The console cannot show this page");
     }
 

@@ -24,7 +24,7 @@ class OpenAccessTest {
             new TokenAccess(ledger, new MemoryMarks(), () -> true, "x".repeat(32), Duration.ofHours(1), null);
 
     @Test
-    void itsOwnDiskKeepsItFromStartingUnlessAuthenticationIsTurnedOff() {
+    void aNodeWhoseDiskHasHadAuthenticationStaysShutUnlessThatIsTurnedOff() {
         secured.agreeWithCluster().join();
 
         assertThat(open(false).isShut()).isTrue();
