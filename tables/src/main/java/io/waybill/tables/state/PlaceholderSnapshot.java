@@ -18,7 +18,7 @@ import org.apache.iceberg.SnapshotRef;
  */
 public final class PlaceholderSnapshot {
     /** "Waybill" in ASCII. */
-    private static final long ID = 0x57_61_79_62_69_6C_6CL;
+    public static final long ID = 0x57_61_79_62_69_6C_6CL;
 
     private static final String TAG = "waybill-hidden-history";
 

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.harness.bench.client.LiveFiles;
 import io.waybill.harness.bench.workload.Layout;
+import io.waybill.tables.state.PlaceholderSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -51,7 +52,7 @@ record FinalTable(
                         .limit(table.snapshots().size())
                         .map(snapshot -> new Link(snapshot.snapshotId(), snapshot.sequenceNumber()))
                         .toList(),
-                table.snapshots().size(),
+                table.snapshots().size() - (table.snapshot(PlaceholderSnapshot.ID) == null ? 0 : 1),
                 table.lastSequenceNumber(),
                 live.stream().map(Layout::fileOf).collect(ImmutableMultiset.toImmutableMultiset()),
                 table.schema().columns().stream().map(NestedField::name).collect(Collectors.toSet()),

@@ -24,8 +24,8 @@ final class ShippedProxy implements Closeable {
 
     /** @throws IOException if it cannot run here */
     ShippedProxy(List<URI> nodes) throws IOException {
-        if (!nodes.stream().allMatch(node -> "http".equals(node.getScheme()))) {
-            throw new IOException("the nodes need TLS");
+        if (!nodes.stream().allMatch(node -> "http".equals(node.getScheme())) && System.getenv("AUTHORITY") == null) {
+            throw new IOException("the nodes need TLS, and AUTHORITY does not name their certificate authority");
         }
         int port = Ports.claimFree().spare(0);
         uri = URI.create("http://" + Ports.HOST + ":" + port);

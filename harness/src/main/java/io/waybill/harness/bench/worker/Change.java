@@ -18,7 +18,9 @@ import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,9 @@ record Change(
         if (operation == Operation.EXPIRE) {
             long expiry = expiryMillis();
             boolean anyOld = Iterables.any(loaded.snapshots(), snapshot -> snapshot.timestampMillis() < expiry);
-            return anyOld && Iterables.size(loaded.snapshots()) > snapshotsKept() ? this : append;
+            // A window forbids stock clients to expire.
+            boolean allowed = PropertyUtil.propertyAsBoolean(loaded.properties(), TableProperties.GC_ENABLED, true);
+            return allowed && anyOld && Iterables.size(loaded.snapshots()) > snapshotsKept() ? this : append;
         }
         Snapshot head = loaded.currentSnapshot();
         List<DataFile> live = new LiveFiles(loaded, head).data(LiveFiles.partition(partition));
