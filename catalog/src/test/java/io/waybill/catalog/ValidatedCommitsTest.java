@@ -380,6 +380,20 @@ class ValidatedCommitsTest {
     }
 
     @Test
+    void aRemovalThatOneCommitHasPassedStillRefusesAnotherThatNeedsTheFile() {
+        create(2);
+        DataFile removed = append(0);
+        ObjectNode passing = rowDeltaNeeding(old, fresh);
+        ObjectNode needing = rowDeltaNeeding(removed, catalog.newFile(0));
+        table.newDelete().deleteFile(removed).commit();
+        live.remove(removed);
+        assertLands(send(passing));
+        live.add(fresh);
+
+        assertInvalid(send(needing), "Cannot commit, missing data files", removed);
+    }
+
+    @Test
     void aCommitThatCannotCatchUpIsToldOfAConflict() {
         create(2);
         assertThat(sendWhileEachReadIsOvertaken(100).status()).isEqualTo(409);
@@ -438,6 +452,13 @@ class ValidatedCommitsTest {
                 Prepared.of(
                         table,
                         it -> it.newOverwrite().deleteFile(old).addFile(fresh).commit()));
+    }
+
+    private ObjectNode rowDeltaNeeding(DataFile needed, DataFile added) {
+        String checks = """
+                {"kind": "row-delta", "validate": ["deleted-files"], "referenced-data-files": ["%s"]}""".formatted(needed.location());
+        return with(
+                checks, Prepared.of(table, it -> it.newRowDelta().addRows(added).commit()));
     }
 
     private static ObjectNode with(String checks, Prepared commit) {
