@@ -250,7 +250,9 @@ public final class Archiver implements AutoCloseable {
         if (isNeeded
                 ? LogShipper.resume(archive, engine, applyLag.applied(), standing, _ -> {}) == null
                 : checkpoints.isDue()) {
-            checkpoints.ship(isReplaced);
+            if (!checkpoints.ship(isReplaced)) {
+                return PAUSE;
+            }
             // Time that the ledger jumped over does not count, or wrong clocks would erase every earlier restore point.
             long keepFrom = now
                     - settings.retention().toMillis()

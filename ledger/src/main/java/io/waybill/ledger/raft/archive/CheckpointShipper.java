@@ -63,10 +63,11 @@ record CheckpointShipper(
                         >= config.checkpointBytes();
     }
 
-    void ship(Predicate<String> isReplaced) throws IOException {
+    /** Returns false, having stored nothing, if the store has just entered a term that has no claim yet. */
+    boolean ship(Predicate<String> isReplaced) throws IOException {
         Disk.delete(draft);
         try {
-            upload(isReplaced);
+            return upload(isReplaced);
         } catch (DamageException e) {
             store.checkBlocks(); // This halts the node, whose store has the same files.
             throw e;
@@ -75,7 +76,7 @@ record CheckpointShipper(
         }
     }
 
-    private void upload(Predicate<String> isReplaced) throws IOException {
+    private boolean upload(Predicate<String> isReplaced) throws IOException {
         List<Checkpoint> earlier = archive.checkpoints();
         store.checkpoint(draft);
         Map<String, StoredFile> reusable = intactAmong(
@@ -88,7 +89,9 @@ record CheckpointShipper(
         long index = last.index() == 0 ? Checkpoints.RESTORED_INDEX : last.index();
         LogId id = new LogId(index, engine.termAt(index));
         checkState(id.getTerm() != 0, "The log has dropped entry %s meanwhile", index);
-        checkState(last.index() == 0 || standing.allows(id.getTerm()), "Term %s has no claim yet", id.getTerm());
+        if (last.index() != 0 && !standing.allows(id.getTerm())) {
+            return false;
+        }
         Checkpoint checkpoint = new Checkpoint(id, last.timeMillis(), new SecureRandom().nextLong(1L << 48));
         archive.register();
         int atOnce = earlier.isEmpty() ? FIRST_UPLOADS_AT_ONCE : UPLOADS_AT_ONCE;
@@ -101,6 +104,7 @@ record CheckpointShipper(
             archive.write(checkpoint.name(), manifest.pack());
             LOG.info("The archive has a new checkpoint, {}", archive.path(checkpoint.name()));
         }
+        return true;
     }
 
     private StoredFile upload(Path path, Checkpoint checkpoint, Map<String, StoredFile> reusable) {
