@@ -41,6 +41,6 @@ That build took files for orphans after 20 s, but only about 40 were deleted.
 - Each validated commit rereads the manifests of every commit that removed files, which reached 200 ms of CPU. Its test is expected to fail.
 - A former owner goes on collecting beside the new one, and commits fell to 8 a second meanwhile. Its test is expected to fail.
 - Writers' lists and manifests that nothing reaches wait seven days. Twenty minutes left 534 MB.
-- A restore can go back past `archive.retention`, where files are not held. Only the manual was corrected.
+- A restore could go back past `archive.retention`, where files are not held. It [is now refused](archive.md#going-back-past-the-retention).
 
 **Not tried:** engines' own orphan clean-up and purge, vended keys, sinks, the ranking by health, and the time within which an erased row's file goes.

@@ -88,7 +88,7 @@ run has three bursts. That is a guess at the cause. Whoever replaces the deleter
 | A register went by a sink's last checkpoint and not its highest, so a higher one landed twice | 1 of those 210 | Fixed |
 | The loser of two undrops was told that nothing had been dropped | 1 of 400 | Fixed |
 | A rolled-back run gets "cannot tell" once part of a later run has expired | 2 of 320 | Fixed: a record says that its run has had no part |
-| A broken snapshot that no branch has stays if a sink committed before it, and loads name its missing file | 1 of 400 | Fixed. The simulated engine still spares tables with a sink's commit, since the chain back to that stays by rule |
+| A broken snapshot that no branch has stays if a sink committed before it, and loads name its missing file | 1 of 400 | Fixed. The chain back to a sink's commit stayed by rule, until [its position was copied](archive.md#a-sinks-way-through-broken-snapshots) |
 
 ### Where the model was wrong
 
