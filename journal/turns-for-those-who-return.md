@@ -6,7 +6,8 @@
 
 - Appends beside stock overwrites had a p99 of 3 to 4 s. In a soak the table stood still for 3 to 5 s twice a minute, and about half of those turns ended with no commit.
 - One abandoned long turn barred all others for up to eight minutes.
-- At 60 commits a second every forecast is long, so that bar also fell on row deltas which read nothing. In 150 s of the soak, 14 of 23 used up their retries.
+- At 60 commits a second every forecast is long, so that bar can also fall on row deltas which read nothing. In 150 s of the soak, 14 of 23 used up their retries.
+  That cause is a guess: the runs below did not reproduce it.
 
 Its open test asked that an abandoned validation and a valid one both get a long turn at their first retry. Their requests are alike, so then the abandoned one stalls the table. The test and the aim contradict each other.
 
@@ -41,3 +42,38 @@ Three of five lapses on a hot table were those. A validating commit that lands n
 | Compare with the first attempt alone | Another thread's load makes that one look short, and a writer whose storage slows down would never get a turn again |
 
 A first try ran four clusters at once with the quick compiler. The cores were so short that both builds had a p99 of over 12 s and about 20 gave up. It is void.
+
+## Before and after
+
+`ed105c93` and the turns of `0a7f9723` ran side by side, once each, with slow blobs. The generator's runs lasted 70 s on twelve quiet cores.
+
+| Workload | Append p99, s, before and after | Gave up | Also |
+| --- | --- | --- | --- |
+| `strict-beside-appends.json` | 4.0, 2.0 | 0, 0 | Overwrites landed at 0.3 and **0.1** a second |
+| The same with seed 3 | 2.0, 1.9 | 0, 0 | 0.4 and **0.2** |
+| One of the peak's hot tables, with 25 stock loads and 0.3 stock row deltas a second | 2.0, 1.4 | 0, 0 | The slowest row delta took 5.5 and 2.2 s |
+| 60 appends a second under a window of 200, with Iceberg's own client sending an upsert every 3 s and hopeless overwrites. 150 s on shared cores | 3.7, 0.5 | All 47 upserts landed in both | 18 and 13 overwrites failed |
+| The same with few overwrites, whose first attempts took seconds | 0.5, 0.7 | Likewise | |
+| 60 commits a second, of which 10 are row deltas or overwrites, and one of those is stock | 5.3, 4.8 | 24, **33** | About 45 stock row deltas were offered |
+
+## What is left
+
+- **A proven writer can still abandon or overrun up to 5 s** (`RevalidationsTest.aLongTurnThatIsAbandonedHoldsAppendsForASecondAtMost`). The last row shows it at its worst. Each of its stock row deltas reads
+  ten more lists for each second of its age. While a turn holds the table, those that wait seem to keep up, and the burst after it defeats them. More of them give up than before.
+- A statement that must read every list, on a table with over about three commits a second, lands only if it needs under a second. That is the price, and it halved the overwrites above.
+- Each of a table's first four unproven lapses still costs a second, which is much of the p99 of a short run.
+- A Java writer with no retries of its own has a new snapshot id each time, so it is never proven.
+
+## Five strict commits a second
+
+Forty strict writers that only append, with one commit in flight each, landed 4.5 a second. From a load to the queue took 168 ms, and 54 more to the next turn, and no turn lapsed.
+Offered 61 a second, the table took 5.1, of which 0.6 were the unaided clients'. To see what the catalog's two waits could give, three clusters ran side by side on shared cores:
+
+| Trial | Commits/s | Nodes' requests to storage for each |
+| --- | --- | --- |
+| As built | 4.4 | 23 |
+| `check-data-files=false`, which bounds what an earlier check of the data file could save | 4.7 | 20 |
+| Every request that may be hedged is sent twice at once | 5.2 | 34 |
+
+So moving the check does not reach 5. Sending twice does, but only because the blob service draws each delay afresh, and it spends the budget that protects storage in trouble. Neither was kept.
+The other three waits are the writer's own, and it cannot begin them before the last commit is in the log. **The target stays missed by a tenth.**

@@ -78,8 +78,23 @@ These are the races in which rivals landed while the request was held. The rival
 
 `BusyMergesTest` runs Spark's serializable MERGE beside 60 appends a second. One run with fast blobs, on 32 cores that other work kept at a
 load of about 100: two copy-on-write MERGEs took 23 s beside 1,267 appends, and two merge-on-read ones 5 s beside 301. Each landed at its first request. The appends'
-p99 was 994 and 191 ms, with nothing to compare it to. [hot-tables.md](../docs/concepts/hot-tables.md#a-slow-merge-amid-appends) has a run with slow blobs, in which
-a MERGE of 170 s passed some 10,000 appends. No MERGE of ten minutes has been run.
+p99 was 994 and 191 ms, with nothing to compare it to.
+
+## Ten minutes, and thirty
+
+The test now holds each MERGE at a gate, once it has chosen its snapshot. With `-Dmerges.seconds=600 -Dmerges.slow-blobs=true`, each landed at its first request. A second MERGE, whose partition got one append halfway,
+was refused at its first, with that file's name. We had expected to find limits, and changed nothing. These are single runs of `ed105c93`, whose nodes had 1 GB and only the quick compiler, on 20 cores at a load average of 30 to 150.
+
+| Table | Appends passed | Request that landed, and was refused | Append p99 before | Worst 5 s while it landed, and was refused | Median 5 s while held | 5 s windows over 1.5 times, while held |
+| --- | --- | --- | --- | --- | --- | --- |
+| Plain, copy-on-write, format 2 | 37,137 | 7.1, 6.3 s | 243 ms | 240, **439** ms | 183 ms | 15 of 124 |
+| Managed with a window of 100, merge-on-read, format 3 | 37,015 | 2.7, 3.2 s | 225 ms | 244, 214 ms | 182 ms | 17 of 124 |
+| Managed likewise, copy-on-write, format 2, for 30 minutes | 109,143 | 8.1, 8.7 s | 269 ms | 235, 182 ms | 163 ms | 9 of 364 |
+
+A held MERGE sends nothing, so we put those slow windows, of up to 1.7 s, down to the machine. The first two runs went at once on separate clusters, and 14 of their slow windows were the same.
+The 439 ms also came as the other cluster had 494. No run had quiet cores, so "the usual p99 in every window" is shown only for the landing.
+
+An hour's MERGE would outlast the client's timeout of 10 s on such nodes. By the code its resend waits for the first sending, which goes on. That was not run.
 
 ## An attempt to break it
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Turns for writers that may read the list of each snapshot that has overtaken them, at 80 ms a list. */
 class RevalidationsTest extends OnOneTable {
@@ -127,6 +128,12 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail("A writer that has kept up can still meet a conflict or a burst, and then leaves without a word")
+    void aLongTurnThatIsAbandonedHoldsAppendsForASecondAtMost() {
+        assertThat(abandonLongTurn(30)).isLessThanOrEqualTo(Duration.ofSeconds(1));
+    }
+
+    @Test
     void longTurnsThatAreAbandonedInARowBarOnlyLongOnesAndForUnderAMinute() {
         abandonLongTurn(30);
         abandonLongTurn(30);
@@ -203,11 +210,11 @@ class RevalidationsTest extends OnOneTable {
         return statement;
     }
 
-    private void abandonLongTurn(int lists) {
+    private Duration abandonLongTurn(int lists) {
         Statement statement = loser(lists);
         assertThat(statement.attempt()).isFalse();
         assertThat(statement.load()).as("has a turn").isTrue();
-        assertThat(abandonTurnBesideAnAppend()).isGreaterThan(Duration.ofSeconds(1));
+        return abandonTurnBesideAnAppend();
     }
 
     /** Returns how long the append waited. */
