@@ -173,6 +173,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [An outside check of hot tables](outside-check-of-hot-tables.md)
 - [An outside check of vended keys and the archive](outside-check-of-keys-and-archive.md)
 - [An outside check of managed tables](outside-check-of-managed-tables.md)
+- [Making a managed table's soak pass](soak.md)
 - [Checking terms, weights, admission and the S3 client from outside](outside-check-of-nodes.md)
 - [Checking replays and reruns from outside](outside-check-of-reruns.md)
 - [An outside check of silent nodes](outside-check-of-silent-nodes.md)

@@ -34,7 +34,7 @@ deletes, in eight visits, and none of those visits ended as contested.
 That run's check of rows failed: the table had rows that the model had deleted, 5 among the first thousand. Its writer validated each position delete from the
 newest snapshot, so a delete in a file that was already compacted was accepted and did nothing. The rows were not traced one by one. In a second run the writer validated from before
 the file was added, as an engine does, and two jobs ran at once, again with a node killed. It made 9,769 commits in 200 s. Of its position deletes 71 landed and
-16 were refused, and the rows equalled the model's. Neither run had slow blobs.
+16 were refused, and the rows equalled the model's. Neither run had slow blobs. With those the job fell behind, until it [read ahead and took larger groups](soak.md).
 
 ## What went wrong
 

@@ -48,5 +48,5 @@ A sink that stops before its first commit has no row, and loses its pending file
 
 ## Cost
 
-Two listings of the table, once in each age. The first looks for foreign metadata, which sorts after the data. Every 200,000 old enough files, live ones too, take one look.
+One listing of the table, once in each age. Foreign metadata sorts after the data, so the candidates are held until its end, and listed again if they are over 200,000. Every 200,000 old enough files, live ones too, take one look.
 It has been run on listings in memory and not on a store, since a node cannot be made to wait a day.

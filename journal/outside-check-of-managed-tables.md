@@ -35,12 +35,17 @@ That build took files for orphans after 20 s, but only about 40 were deleted.
 | An overwrite by filter failed over unrelated position deletes | `077bd92` |
 | Validated commits starved while they fetched manifests that their owner had just built | `077bd92` |
 
+## Mended since
+
+[A later soak](soak.md) passed with fixes for these.
+
+- Compaction barely kept pace, and did not recover once it was behind. The table ended with 43,276 files.
+- Each validated commit reread the manifests of every commit that removed files, which reached 200 ms of CPU.
+- A former owner went on collecting beside the new one, and commits fell to 8 a second meanwhile.
+- Writers' lists and manifests that nothing reaches waited seven days. Twenty minutes left 534 MB. Those of refused commits still wait.
+
 ## Open
 
-- Compaction barely keeps pace, and did not recover once it was behind. The table ended with 43,276 files.
-- Each validated commit rereads the manifests of every commit that removed files, which reached 200 ms of CPU. Its test is expected to fail.
-- A former owner goes on collecting beside the new one, and commits fell to 8 a second meanwhile. Its test is expected to fail.
-- Writers' lists and manifests that nothing reaches wait seven days. Twenty minutes left 534 MB.
 - A restore could go back past `archive.retention`, where files are not held. It [is now refused](archive.md#going-back-past-the-retention).
 
 **Not tried:** engines' own orphan clean-up and purge, vended keys, sinks, the ranking by health, and the time within which an erased row's file goes.

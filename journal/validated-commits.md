@@ -45,7 +45,7 @@ the owner reads the head's newer manifests, which merging keeps to a few dozen, 
 
 - The rows of every passed snapshot are still read, from the ledger and outside the lock.
 - A row delta that replaces a vector removes a file, so passing it costs one read. A table with 30 of those a second makes a ten-minute MERGE read 18,000
-  lists, 64 at a time. That was not measured.
+  lists, 64 at a time. That was not measured. Later commits [share what was read](soak.md).
 - Format 1 has no sequence numbers, so a deleted entry does not say who added it. One that matches is a doubt.
 
 Under the lock only what landed since the search is left. If a manifest of that is not in memory, the build
