@@ -32,7 +32,6 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch refuses each file that it has, and no other, however long ago it came by it. */
 class OldFilesTest extends OnOneTable {
@@ -331,17 +330,21 @@ class OldFilesTest extends OnOneTable {
         assertThat(replies).allMatch(reply -> reply.join().status() == 200);
     }
 
+    /** A limit: nothing else says whether the table has the file already. */
     @Test
-    @ExpectedToFail(value = "Nothing else says which files the table has", withExceptions = AssertionError.class)
-    void anAppendDoesNotDependOnItsTablesOldManifests() {
+    void anAppendGets503WhileStorageRefusesAnOldManifestAndThenLands() {
         land(Prepared.append(table, old));
         String manifest =
                 table.currentSnapshot().allManifests(catalog.io).getFirst().path();
         catalog.advance(Duration.ofHours(26));
         catalog.failOver();
         catalog.beforeRead = location -> checkState(!location.equals(manifest), "Storage refuses it");
+        DataFile fresh = file(table);
 
-        assertThat(append(file(table), "main").status()).isEqualTo(200);
+        assertThat(append(fresh, "main").status()).isEqualTo(503);
+
+        catalog.beforeRead = _ -> {};
+        assertThat(append(fresh, "main").status()).isEqualTo(200);
     }
 
     @Test
