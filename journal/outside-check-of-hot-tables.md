@@ -14,7 +14,7 @@ It had about 40 minutes. Its programs were not kept; each find has a test.
 
 6335daf brings the deleted rows back too. The fix for the third refuses work that a plain catalog lands. Raising the stated number would land it, but a request does not say which step's number was meant, and a wrong guess loses rows.
 Refusing every stated number in a transaction that moved would be simpler, but would also refuse an append followed by a compaction, which is harmless.
-Raising it only where the step just before added every replaced file looks safe, and would pass the open test. It was not built: a real compaction takes older files too, and raising those would hide a rival's equality deletes.
+Raising it only where the step just before added every replaced file looks safe, and would pass the open test. It was not built: a real compaction takes older files too, and raising those would hide a rival's equality deletes. [It was built later](self-compaction.md).
 
 ## Tried
 

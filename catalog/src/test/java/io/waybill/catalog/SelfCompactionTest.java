@@ -2,28 +2,38 @@ package io.waybill.catalog;
 
 import static io.waybill.tables.commit.rebase.RebaseConsent.OVER_APPENDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.waybill.catalog.EngineStatement.Plan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A transaction that compacts what its first step added states that step's sequence number, even in a retry. If a rival takes
- * that number, the step's other files move up and the compacted ones do not, so deletes would reach other rows.
+ * that number, the step's other files move up. The compacted ones must too, or deletes would reach other rows.
  */
 class SelfCompactionTest {
     private final TestCatalog catalog = new TestCatalog();
     private final DataFile rows = catalog.newFile(0);
+    private final DataFile older = catalog.newFile(0);
+    private final DataFile compacted = catalog.newFile(0);
     private Table table;
 
     @ParameterizedTest
@@ -40,62 +50,139 @@ class SelfCompactionTest {
                         transaction.table().currentSnapshot().sequenceNumber())
                 .commit();
 
-        assertLandsUnless(overtaken, transaction, rows, 1);
+        assertLands(overtaken, transaction, rows, 1);
     }
 
     @ParameterizedTest
     @CsvSource({"2, true", "3, true", "2, false"})
     void anUpsertsDeletesNeverReachItsOwnCompactedRows(int format, boolean overtaken) {
         Transaction transaction = begin(format, false);
-        DataFile compacted = upsertAndCompact(transaction, format);
+        upsertAndCompact(transaction, format, rows);
 
-        assertLandsUnless(overtaken, transaction, compacted, 0);
+        assertLands(overtaken, transaction, compacted, 0);
     }
 
+    /** A live file must meet the deletes from {@code must} on, and may meet those from {@code may} on, which it has applied. */
+    private record Meets(int may, int must) {}
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyRowOfAnOvertakenTransactionMeetsJustTheDeletesThatCameAfterIt(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        int format = random.nextInt(2, 4);
+        Map<String, String> merging = Map.of("commit.manifest.min-count-to-merge", random.nextBoolean() ? "2" : "100");
+        Transaction transaction = begin(format, merging);
+        // The catalog rebases Flink's upserts, and has others tried again.
+        String label = random.nextBoolean() ? "flink.job-id" : "other";
+        List<String> deletes = new ArrayList<>();
+        SequencedMap<DataFile, Meets> live = new LinkedHashMap<>();
+        for (int steps = random.nextInt(2, 6); steps > 0; steps--) {
+            DataFile file = catalog.newFile(0);
+            if (live.isEmpty() || random.nextBoolean()) {
+                DeleteFile ofKeys = catalog.newDeletes(file, true, format);
+                transaction
+                        .newRowDelta()
+                        .addRows(file)
+                        .addDeletes(ofKeys)
+                        .set(label, "job")
+                        .commit();
+                deletes.add(ofKeys.location());
+                live.put(file, new Meets(deletes.size(), deletes.size()));
+            } else {
+                List<DataFile> inputs = live.keySet().stream()
+                        .skip(random.nextInt(live.size()))
+                        .limit(random.nextInt(1, 3))
+                        .toList();
+                compact(transaction, inputs, file);
+                live.put(
+                        file,
+                        new Meets(
+                                inputs.stream()
+                                        .mapToInt(it -> live.remove(it).may)
+                                        .max()
+                                        .orElseThrow(),
+                                deletes.size()));
+            }
+        }
+        IntStream.rangeClosed(0, random.nextInt(3)).forEach(_ -> catalog.append("t"));
+
+        Throwable refusal = catchThrowable(transaction::commitTransaction);
+
+        table.refresh();
+        var tasks = ScannedFiles.tasks(table, "main");
+        if (refusal != null) {
+            assertThat(refusal).hasMessageContaining("Commit it by itself");
+            assertThat(live.keySet()).noneMatch(file -> tasks.containsKey(file.location()));
+            return;
+        }
+        live.forEach((file, meets) -> assertThat(tasks.get(file.location()).deletes())
+                .map(DeleteFile::location)
+                .containsAll(deletes.subList(meets.must, deletes.size()))
+                .isSubsetOf(deletes.subList(meets.may, deletes.size())));
+    }
+
+    static IntStream seeds() {
+        return IntStream.range(0, Integer.getInteger("self-compaction.seeds", 30));
+    }
+
+    /** A limit: under its own rows' number, the older rows would escape any equality deletes of the rival's. */
     @Test
-    @ExpectedToFail("The catalog refuses it, where it would have to renumber the files that the compaction states")
-    void anOvertakenTransactionThatCompactsItsOwnUpsertLands() {
+    void anOvertakenTransactionThatCompactsItsOwnUpsertWithOlderFilesIsRefused() {
         Transaction transaction = begin(2, false);
-        DataFile compacted = upsertAndCompact(transaction, 2);
+        upsertAndCompact(transaction, 2, rows, older);
         catalog.append("t");
 
-        assertLandsUnless(false, transaction, compacted, 0);
+        assertThatThrownBy(transaction::commitTransaction)
+                .isInstanceOf(CommitFailedException.class)
+                .hasMessageContaining("Commit it by itself");
+
+        table.refresh();
+        assertThat(ScannedFiles.tasks(table, "main"))
+                .containsKey(older.location())
+                .doesNotContainKey(compacted.location());
     }
 
-    private DataFile upsertAndCompact(Transaction transaction, int format) {
+    private void upsertAndCompact(Transaction transaction, int format, DataFile... inputs) {
         transaction
                 .newRowDelta()
                 .addRows(rows)
                 .addDeletes(catalog.newDeletes(rows, true, format))
                 .commit();
-        Plan compaction = Plan.of(catalog, format, "main", rows, List.of());
-        EngineStatement.COMPACTION.on(transaction.table(), compaction).commit();
-        return compaction.rows();
+        compact(transaction, List.of(inputs), compacted);
+    }
+
+    private static void compact(Transaction transaction, List<DataFile> inputs, DataFile output) {
+        Snapshot head = transaction.table().currentSnapshot();
+        RewriteFiles compaction = transaction
+                .newRewrite()
+                .validateFromSnapshot(head.snapshotId())
+                .dataSequenceNumber(head.sequenceNumber());
+        inputs.forEach(compaction::deleteFile);
+        compaction.addFile(output).commit();
     }
 
     private Transaction begin(int format, boolean overAppends) {
-        table = catalog.create(
-                "t",
-                Map.of("format-version", "" + format, OVER_APPENDS, "" + overAppends, "commit.retry.min-wait-ms", "1"));
-        table.newFastAppend().appendFile(catalog.newFile(0)).commit();
+        return begin(format, Map.of(OVER_APPENDS, "" + overAppends));
+    }
+
+    private Transaction begin(int format, Map<String, String> more) {
+        Map<String, String> properties = new HashMap<>(more);
+        properties.putAll(Map.of(
+                "format-version", "" + format, "commit.retry.min-wait-ms", "1", "commit.retry.num-retries", "2"));
+        table = catalog.create("t", properties);
+        table.newFastAppend().appendFile(older).commit();
         return table.newTransaction();
     }
 
-    private void assertLandsUnless(boolean overtaken, Transaction transaction, DataFile file, int deleteFiles) {
+    private void assertLands(boolean overtaken, Transaction transaction, DataFile file, int deleteFiles) {
         if (overtaken) {
             catalog.append("t");
         }
 
-        Throwable failure = catchThrowable(transaction::commitTransaction);
+        transaction.commitTransaction();
 
         table.refresh();
-        var task = ScannedFiles.tasks(table, "main").get(file.location());
-        if (failure == null) {
-            assertThat(task.deletes()).hasSize(deleteFiles);
-        } else {
-            assertThat(failure).isInstanceOf(CommitFailedException.class);
-            assertThat(task).isNull();
-        }
-        assertThat(failure != null).as("refused").isEqualTo(overtaken);
+        assertThat(ScannedFiles.tasks(table, "main").get(file.location()).deletes())
+                .hasSize(deleteFiles);
     }
 }

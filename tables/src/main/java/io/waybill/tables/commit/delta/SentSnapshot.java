@@ -266,7 +266,12 @@ public final class SentSnapshot {
                 || read.staleList()
                 || WrittenSchema.lacksIds(listFile.get())
                 || read.staleFiles()
-                || !read.check().corrections().isEmpty();
+                || !read.check().corrections().isEmpty()
+                || numberForRewrite(read, table, parentInRequest) != null;
+    }
+
+    private static @Nullable Long numberForRewrite(Delta read, Lineage table, @Nullable SentSnapshot parentInRequest) {
+        return parentInRequest == null ? null : RebaseRules.numberForRewrite(read, parentInRequest::deltasSoFar, table);
     }
 
     /**
@@ -416,11 +421,17 @@ public final class SentSnapshot {
                 && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
             RebaseRules.requireNoEarlierNumbers(read);
         }
-        if (parentInRequest != null) {
-            RebaseRules.requireOwnFilesInOrder(read, parentInRequest::deltasSoFar, table);
-        }
-        ManifestRebaser.Result content =
-                ManifestRebaser.move(read, sizes, onto, rebased, draft, formatVersion, manifests, validated, uploads);
+        Long number = numberForRewrite(read, table, parentInRequest);
+        ManifestRebaser.Result content = ManifestRebaser.move(
+                read,
+                new ManifestRebaser.Corrections(sizes, number),
+                onto,
+                rebased,
+                draft,
+                formatVersion,
+                manifests,
+                validated,
+                uploads);
         draft.discard(() -> replacedBy(content, read));
         return snapshots.build(
                 draft,

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Carries what a snapshot changed over to another parent. Whether that is right is for {@link RebaseRules} to say. */
 public final class ManifestRebaser {
     private final Delta delta;
-    private final Map<String, Long> sizes;
+    private final Corrections corrections;
     private final boolean rebased;
     private final Definition table;
     private final Draft draft;
@@ -67,6 +67,15 @@ public final class ManifestRebaser {
         }
     }
 
+    /**
+     * What the writer has stated wrongly of the files that it adds.
+     *
+     * @param sizes by path, the true ones
+     * @param dataSequenceNumber the one that all must have, or null if theirs are right
+     */
+    public record Corrections(
+            Map<String, Long> sizes, @Nullable Long dataSequenceNumber) {}
+
     /** Gives a validated commit, from memory, those of its new parent's manifests that may hold files to remove. */
     public interface Opener {
         List<AvroFile> open(List<Manifest> suspects);
@@ -74,7 +83,7 @@ public final class ManifestRebaser {
 
     private ManifestRebaser(
             Delta delta,
-            Map<String, Long> sizes,
+            Corrections corrections,
             boolean rebased,
             Draft draft,
             int formatVersion,
@@ -83,7 +92,7 @@ public final class ManifestRebaser {
             Uploads uploads) {
         this.validated = validated;
         this.delta = delta;
-        this.sizes = sizes;
+        this.corrections = corrections;
         this.rebased = rebased;
         this.table = draft.definition();
         this.draft = draft;
@@ -94,10 +103,9 @@ public final class ManifestRebaser {
         this.sentSequence = delta.snapshot().sequenceNumber();
     }
 
-    /** @param sizes the true ones of the files whose stated ones are wrong */
     public static Result move(
             Delta delta,
-            Map<String, Long> sizes,
+            Corrections corrections,
             List<Manifest> onto,
             boolean rebased,
             Draft draft,
@@ -106,7 +114,7 @@ public final class ManifestRebaser {
             @Nullable Opener validated,
             Uploads uploads) {
         ManifestRebaser rebaser =
-                new ManifestRebaser(delta, sizes, rebased, draft, formatVersion, manifests, validated, uploads);
+                new ManifestRebaser(delta, corrections, rebased, draft, formatVersion, manifests, validated, uploads);
         onto.forEach(manifest -> rebaser.kept.put(manifest.path(), manifest));
         delta.needed().corrected().stream()
                 .filter(manifest -> manifest.isSameAs(rebaser.kept.get(manifest.path())))
@@ -296,7 +304,8 @@ public final class ManifestRebaser {
 
     private void add(SplitBuilder builder, LiveFile live) {
         Long stated = live.entry().dataSequenceNumber();
-        builder.of(live).add(live, stated != null && stated < sentSequence ? stated : null);
+        Long asSent = stated != null && stated < sentSequence ? stated : null;
+        builder.of(live).add(live, corrections.dataSequenceNumber != null ? corrections.dataSequenceNumber : asSent);
     }
 
     /**
@@ -340,7 +349,7 @@ public final class ManifestRebaser {
                 spec,
                 () -> manifests
                         .builder(table, spec, source.content(), snapshotId)
-                        .correcting(sizes));
+                        .correcting(corrections.sizes));
         return RebaseRules.orConflict(() -> {
                     fill.accept(builder);
                     return builder;
@@ -417,7 +426,8 @@ public final class ManifestRebaser {
     private boolean needsRewriting(Contents own) {
         return own.entries().stream()
                 .anyMatch(entry -> entry.wasAddedBy(snapshotId)
-                        && (sizes.containsKey(entry.path())
+                        && (corrections.sizes.containsKey(entry.path())
+                                || corrections.dataSequenceNumber != null
                                 || (sequence != sentSequence && entry.isTiedTo(sentSequence))));
     }
 

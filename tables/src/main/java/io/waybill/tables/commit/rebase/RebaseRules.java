@@ -180,10 +180,13 @@ public final class RebaseRules {
     /**
      * For a snapshot that rewrites files which earlier steps of its request added. It states the number that they had at
      * its first try. If they have moved up since, their deletes would miss their rows, or reach rows that came after them.
+     *
+     * @return the number that its files must state instead, or null if theirs will do
+     * @throws Refusal if no one number is known to be right
      */
-    public static void requireOwnFilesInOrder(Delta delta, Supplier<List<Delta>> earlierSteps, Lineage table) {
+    public static @Nullable Long numberForRewrite(Delta delta, Supplier<List<Delta>> earlierSteps, Lineage table) {
         if (delta.removed().isEmpty()) {
-            return;
+            return null;
         }
         Map<Boolean, Long> leastByIsData = delta.added().stream()
                 .collect(Collectors.toMap(
@@ -191,27 +194,46 @@ public final class RebaseRules {
                         file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE),
                         Math::min));
         if (leastByIsData.values().stream().allMatch(stated -> stated == Long.MAX_VALUE)) {
-            return;
+            return null;
         }
         Set<String> replaced = Delta.identities(delta.removed());
         boolean addsRows = false;
-        boolean addsDeletes = false;
-        boolean fallsBehind = false;
+        boolean deletesByEquality = false;
+        boolean rowsFallBehind = false;
+        boolean deletesFallBehind = false;
+        Long ofAllReplaced = null;
         for (Delta step : earlierSteps.get()) {
             long number =
                     requireNonNull(table.landed(step.snapshot().id())).receipt().sequenceNumber();
             for (FileEntry file : step.added()) {
                 addsRows |= file.isData();
-                addsDeletes |= !file.isData();
-                fallsBehind |= replaced.contains(file.identity())
+                deletesByEquality |= file.deletesByEquality();
+                boolean fallsBehind = replaced.contains(file.identity())
                         && leastByIsData.getOrDefault(file.isData(), number) < number;
+                rowsFallBehind |= fallsBehind && file.isData();
+                deletesFallBehind |= fallsBehind && !file.isData();
+            }
+            if (Delta.identities(Delta.filter(step.added(), file -> file.dataSequenceNumber() == null))
+                    .containsAll(replaced)) {
+                ofAllReplaced = number;
             }
         }
-        if (addsRows && addsDeletes && fallsBehind) {
+        if (!(rowsFallBehind && deletesByEquality) && !(deletesFallBehind && addsRows)) {
+            return null;
+        }
+        // Files of one number that replace files of one number meet the same rows and deletes, if they take that
+        // number.
+        if (ofAllReplaced == null
+                || delta.added().stream()
+                                .map(FileEntry::dataSequenceNumber)
+                                .distinct()
+                                .count()
+                        > 1) {
             throw Refusal.conflict(
                     "Snapshot %d rewrites files of its own transaction under a sequence number that they no longer have. Commit it by itself"
                             .formatted(delta.snapshot().id()));
         }
+        return ofAllReplaced;
     }
 
     /** A compaction's new files hold the rows as of its base, so a later delete in its old files would be undone. */
