@@ -167,6 +167,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Fault tests: how they check, and what they found](fault-tests.md)
 - [The demo as a test](demo.md)
 - [Where the manual promised less than the brief](weaker-promises.md)
+- [Runs that the manual used to carry](figures-from-the-manual.md)
 
 ## Checks by models that had not written the code
 
