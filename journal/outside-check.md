@@ -228,7 +228,7 @@ standard transactions, and row deltas with position and equality deletes. They a
 repeat 20%. They also send missing files, absent tables, false requirements, and lost, reused, old and future keys, and load changes
 with `since` and `from-snapshot`. PyIceberg 0.11.1 appends to the same tables, and to two that it scans afterwards.
 
-**The plans** are the three in [promises.md](../docs/concepts/promises.md#at-the-peak-checked-from-outside), here A, B and C. Before C,
+**The plans** are the three in [figures-from-the-manual.md](figures-from-the-manual.md#at-the-peak-checked-from-outside), here A, B and C. Before C,
 1.2 GB of namespace properties push the log's start past a checkpoint. Every wiped node logged a checkpoint copy.
 
 ### Counts at `da02261`

@@ -66,7 +66,7 @@ Asking the owners would be exact, but their answer arrives at the coordinator, a
 
 ## On machines
 
-The figures are in [docs/scale.md](../docs/scale.md), from c3bda00's change. Each is one run. Four things held them down, and each was found only on machines.
+The figures are in [docs/scale.md](../../docs/scale.md), from c3bda00's change. Each is one run. Four things held them down, and each was found only on machines.
 
 | Seen | Cause | Change | Effect |
 | --- | --- | --- | --- |

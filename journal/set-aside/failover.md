@@ -6,7 +6,7 @@ measured 354 to 2,087 ms, and stalls of 225 ms made 300 tight.
 
 We separated the two: the timeout is 450 ms, and the check runs every 25 to 100 ms. No run at full load held an election
 without a fault, even at a load average of 194 on 32 cores. The current figures are in
-[docs/internals/replication.md](../docs/internals/replication.md).
+[docs/internals/replication.md](../../docs/internals/replication.md).
 
 | Step | Why | Effect |
 | --- | --- | --- |

@@ -6,7 +6,7 @@
 
 A transaction's tables have different owners. It used to take each table's turn in a fixed order, which drained that owner's
 pipeline, and then built all parts itself ([pipelining.md](pipelining.md)). Sharing turns and sending crowded tables' transactions
-to one node had made that bearable on fast storage ([large-requests.md](large-requests.md#transactions-on-busy-tables)).
+to one node had made that bearable on fast storage ([large-requests.md](../large-requests.md#transactions-on-busy-tables)).
 
 A new workload showed what was left. With blobs at 25 ms median and 150 ms p99, and 77 transactions a second on 300 tables of
 uneven popularity, half of them gave up and plain appends waited 14 s. A transaction stopped each of its tables while it

@@ -4,7 +4,7 @@
 down after a burst. Killing the leader at the peak made about 70,000 commits give up. The line watched the JDK's scheduler, which
 requests have since left, and it knew nothing of links, priorities or tables ([overload.md](overload.md)).
 
-**Now.** `AdmissionRule` replaces that line and the semaphore on changes; [limits.md](../docs/reference/limits.md#overload) describes it. The bounds
+**Now.** `AdmissionRule` replaces that line and the semaphore on changes; [limits.md](../../docs/reference/limits.md) describes it. The bounds
 on sockets, bytes and memory stay, as do those inside a table's queue and the log. All figures below are single runs. [taking-over.md](taking-over.md) has later ones.
 
 ## The model

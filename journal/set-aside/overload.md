@@ -24,9 +24,9 @@ flatters the last step by an amount that we did not measure.
    tables moved to owners that had to read them from disk, which made those look dead. Pings now use the ledger's
    connections and a thread of their own ([liveness.md](liveness.md)).
 2. **Our client left slow nodes.** A probe that took 300 ms closed every waiting call's socket, and each was sent again through
-   another node to the same owner. It now asks the other nodes ([client-failover.md](client-failover.md)).
+   another node to the same owner. It now asks the other nodes ([client-failover.md](../client-failover.md)).
 3. **Forwards competed for sockets.** Each took a connection, new ones timed out in the accept queue, and the request went to
-   a cold second choice ([forwarding.md](forwarding.md)).
+   a cold second choice ([forwarding.md](../forwarding.md)).
 4. **New work crowded out work under way.** A commit needs a core about six times, and each time it queued behind
    everything that had arrived since.
 

@@ -40,5 +40,5 @@ file, and 140 µs for one that overwrites. RocksDB can reuse its files with one 
 measure, but the p99 fell from 30 to 13 ms. After pacing, appending and flushing the log take about a tenth of a core a
 node, so the rest did not seem worth owning a format that must survive power loss.
 
-Now the store is over half of the cost: see [applying-commands.md](applying-commands.md).
+Now the store is over half of the cost: see [applying-commands.md](../applying-commands.md).
 [cheap-rounds.md](cheap-rounds.md) has the next step for both.

@@ -24,7 +24,7 @@ makes validations fail.
 
 ## Release 0.1.0 on fourteen machines
 
-[docs/reference/workloads.md](../docs/reference/workloads.md#on-several-machines) has the method. The rule that voids a run was committed before the first.
+[docs/reference/workloads.md](../../docs/reference/workloads.md) has the method. The rule that voids a run was committed before the first.
 These are all the runs, in order. After the first, we replaced the machine that voided it.
 
 | Run | Append p99, ms: ours; stock | CPU, ms | KB | Most taken from a node's machine | Other limits |
@@ -43,4 +43,4 @@ The last only tried the operator's part: the kill was seen at 180.0 s, with one 
   20 s. One run each cannot rank them. Those who gave up were row deltas and two overwrites, 22 of the 28 with Waybill's client.
 - Five stock row deltas in that run failed in Iceberg with "is not an ancestor". They count as given up. `BaseRowDelta.validate` throws
   that `IllegalArgumentException` when its starting snapshot is no longer in the head's chain, and the workload's own `expire` takes
-  snapshots over 10 s old. We did not trace those five, but [other runs](large-requests.md) had the error only with `expire`.
+  snapshots over 10 s old. We did not trace those five, but [other runs](../large-requests.md) had the error only with `expire`.

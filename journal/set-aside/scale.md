@@ -1,7 +1,7 @@
 # Scaling out
 
 The target was 40,000 commits a second from 12,000 workers on 300,000 tables, and 1.7 times for each doubling. We missed
-both: see [docs/scale.md](../docs/scale.md) for the figures. Unless it says otherwise, each figure here is one run on
+both: see [docs/scale.md](../../docs/scale.md) for the figures. Unless it says otherwise, each figure here is one run on
 8-core virtual machines of uneven speed. The first series gave 8,966 commits a second on three and 13,300 on six.
 
 ## The peak on three machines

@@ -56,7 +56,7 @@ others, where it ran out of retries on 429s or got no answer.
 
 ## On one machine
 
-On 32 cores the survivors inherit the dead node's, so only the takeover counts. [benchmarks.md](../docs/reference/benchmarks.md#losing-the-leader) has the runs of `32c8c4e`,
+On 32 cores the survivors inherit the dead node's, so only the takeover counts. [benchmarks.md](../../docs/reference/benchmarks.md) has the runs of `32c8c4e`,
 in which nobody gave up. At `871f661`, 5,096 operations gave up with the leader killed, 586 commits with it frozen and 199 with it cut off. That build had not worked
 off its warm-up when the fault came, so the comparison is of both. Other work lies between the two builds too.
 
