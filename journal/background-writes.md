@@ -2,7 +2,7 @@
 
 **Problem.** With 350 million keys, the ledger's p99 should be within 10% of an empty store's. It was about 3 ms slower, with
 the same p50 and CPU ([key-records.md](key-records.md#the-p99-with-the-keys)). The current figures are in
-[docs/internals/keys-at-scale.md](../docs/internals/keys-at-scale.md).
+[figures-from-the-manual.md](figures-from-the-manual.md#keys-at-scale).
 
 All runs are on 32-vCPU machines that ran nothing else, on hosts with other tenants. Three nodes share one disk.
 

@@ -2,7 +2,7 @@
 
 The checker was written from the promises, before the catalog existed, and shares with it only header names and
 the format of keys.
-[docs/concepts/promises.md](../docs/concepts/promises.md) has the current figures.
+[figures-from-the-manual.md](figures-from-the-manual.md#promises) has later figures.
 
 ## Decisions
 

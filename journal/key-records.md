@@ -1,7 +1,7 @@
 # Keeping 350 million keys, and forgetting them by the file
 
 A day at 4,000 commits a second is 350 million records. The budget is 64 bytes each on disk and 1 GB of memory. Deleting
-them one by one would double the writes. The current figures are in [docs/internals/keys-at-scale.md](../docs/internals/keys-at-scale.md).
+them one by one would double the writes. The figures are in [figures-from-the-manual.md](figures-from-the-manual.md#keys-at-scale).
 
 ## Layout
 

@@ -58,7 +58,7 @@ then judged each by reading the code and the tests. Nothing was run for this pag
 | | Near capacity, requests give up | Listed | "Three 8-core nodes do not carry the peak"; "A cluster on too few cores" |
 | | Multi-table commits do not spread over nodes | Not weaker | The brief gives them no rate |
 | N15 | Recovery from a failover at the peak is slow, and commits give up on slow machines | Listed | "Three 8-core nodes do not carry the peak through a node's death". The outside checks at the peak still predate release 0.1.0 |
-| N16 | A day's keys raise our client's append p99 by 20%, against an aim of 10% | Not weaker | The aim is the design's. The brief asks for cheap look-ups and safe expiry, and [both were measured](../docs/internals/keys-at-scale.md), the second while files were dropped |
+| N16 | A day's keys raise our client's append p99 by 20%, against an aim of 10% | Not weaker | The aim is the design's. The brief asks for cheap look-ups and safe expiry, and [both were measured](figures-from-the-manual.md#keys-at-scale), the second while files were dropped |
 | N17 | A node copied checkpoints for ever | Fixed | [The log is held for the copy](bugs/KC1-copying-for-ever.md) |
 | | One disk is lost while another voter of three is unreachable | No fix | Two of three have failed. The absent voter may hold the only copy of an acknowledged commit |
 | | New with N1's fix: nothing commits while storage is down | Not weaker | The brief promises no service without storage, and the README has it under its limits. It is [the price of noticing a rollback](bugs/L2-rollback-of-a-majority.md) |
