@@ -36,7 +36,7 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 3, 2", "4, 1, 2", "15, 1, 3", "15, 3, 3", "45, 1, 3"})
+    @CsvSource({"0, 3, 2", "4, 1, 2", "15, 1, 4", "15, 3, 4", "40, 1, 4"})
     void writersThatKeepUpWithTheirTableLandOneAfterAnother(int lists, int morePerSecond, int attempts) {
         for (int i = 0; i < 10; i++) {
             assertThat(new Statement(lists, morePerSecond).commit()).isEqualTo(attempts);
@@ -93,6 +93,28 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @Test
+    void aSlowFirstAttemptDoesNotHideThatAWriterFallsBehind() {
+        Statement overwrite = new Statement(0, 11);
+        overwrite.beforeSending = () -> clock.advance(Duration.ofMillis(800));
+        overwrite.attempt();
+        overwrite.beforeSending = () -> {};
+
+        assertThat(overwrite.commit()).isEqualTo(GAVE_UP);
+        assertThat(overwrite.turnsGiven).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "3, 1"})
+    void aMoveOfItsTableNeitherProvesAWriterNorUndoesItsProof(int losses, int turnsThere) {
+        assertThat(Stream.generate(new Statement(15, 1)::attempt).limit(losses)).containsOnly(false);
+
+        new Turns(catalog.ledger, new Borrower(catalog.ledger, clock, _ -> Reply.noContent()), clock)
+                .beforeLoad(NAME, "writer");
+
+        assertThat(clock.runningTimers()).isEqualTo(turnsThere);
+    }
+
+    @Test
     void aWriterThatBecomesSlowBetweenItsAttemptsStillLands() {
         Statement rowDelta = new Statement(0, 0);
         rowDelta.attempt();
@@ -120,11 +142,11 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {15, 45})
+    @ValueSource(ints = {15, 40})
     void aValidLongValidationLandsSoonAfterAnotherWasAbandoned(int lists) {
         abandonLongTurn(lists);
 
-        assertThat(new Statement(lists, 1).commit()).isEqualTo(3);
+        assertThat(new Statement(lists, 1).commit()).isEqualTo(4);
     }
 
     @Test
@@ -140,10 +162,11 @@ class RevalidationsTest extends OnOneTable {
 
         Statement barred = loser(15);
         barred.attempt();
+        barred.attempt();
         assertThat(barred.load()).as("has a turn").isFalse();
         assertThat(new Statement(0, 0).commit()).isEqualTo(2);
         clock.advance(Duration.ofSeconds(50));
-        assertThat(new Statement(30, 1).commit()).isEqualTo(3);
+        assertThat(new Statement(30, 1).commit()).isEqualTo(4);
     }
 
     @ParameterizedTest
@@ -212,7 +235,7 @@ class RevalidationsTest extends OnOneTable {
 
     private Duration abandonLongTurn(int lists) {
         Statement statement = loser(lists);
-        assertThat(statement.attempt()).isFalse();
+        assertThat(Stream.generate(statement::attempt).limit(2)).containsOnly(false);
         assertThat(statement.load()).as("has a turn").isTrue();
         return abandonTurnBesideAnAppend();
     }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * node to the next, and a node that has died hands nothing over.
  *
  * @param atMillis the ledger's time, raised if need be so that each note of a claim is later than the last
- * @param owed false once the client has landed all that it lost
+ * @param owed false once the client has landed all that it lost, and for a validating writer that is unproven
  */
 record ClaimNote(long atMillis, boolean owed, Duration need) {
     static @Nullable ClaimNote read(Rows rows, Claimant claimant) {

@@ -18,7 +18,7 @@ record Pace(Duration need, boolean proven, @Nullable Grant lastTurn) {
     static final Duration LONGEST = Duration.ofSeconds(5);
 
     /** The most that is risked on a writer which may never come back, or is falling behind its table. */
-    private static final Duration LONGEST_SHORT = Duration.ofSeconds(1);
+    static final Duration LONGEST_SHORT = Duration.ofSeconds(1);
 
     record Grant(Writer holder, long atNanos, Duration length, TurnKind kind) {}
 

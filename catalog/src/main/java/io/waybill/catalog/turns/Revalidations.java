@@ -31,20 +31,26 @@ final class Revalidations {
      * @param retryNanos before which no retry can have begun: the last loss, and then its client's first load since. The
      *     client's last load may be another thread's, and so much later.
      */
-    record Losses(Duration longest, long retryNanos, boolean hasLoaded) {
-        /** A retry that takes over a quarter longer has met many new snapshots, and a turn would hold up as many. */
+    record Losses(Duration longest, boolean hasRetried, long retryNanos, boolean hasLoaded) {
+        /**
+         * A retry that takes over a quarter longer has met many new snapshots, and a turn would hold up as many. A first
+         * attempt also writes manifests, which hides as much reading, so against it a long retry gets no margin.
+         */
         boolean keepsUp(Duration retry) {
-            return retry.compareTo(longest.plus(longest.dividedBy(4)).plus(SLOW_READ)) <= 0;
+            boolean hasMargin = hasRetried || retry.compareTo(Pace.LONGEST_SHORT) <= 0;
+            return retry.compareTo(
+                            hasMargin ? longest.plus(longest.dividedBy(4)).plus(SLOW_READ) : longest)
+                    <= 0;
         }
 
         private Losses then(Losses next) {
-            return new Losses(Comparators.max(longest, next.longest), next.retryNanos, false);
+            return new Losses(Comparators.max(longest, next.longest), true, next.retryNanos, false);
         }
     }
 
     void lost(TableIdentifier table, Pace.Arrival commit, long nowNanos) {
         if (commit.writer().revalidates()) {
-            Losses loss = new Losses(commit.sinceLoad(), nowNanos, false);
+            Losses loss = new Losses(commit.sinceLoad(), false, nowNanos, false);
             losses.asMap().merge(new Key(table, commit.writer().snapshotId()), loss, Losses::then);
         }
     }
@@ -54,7 +60,7 @@ final class Revalidations {
         losses.asMap()
                 .computeIfPresent(
                         new Key(table, loser.snapshotId()),
-                        (_, lost) -> lost.hasLoaded ? lost : new Losses(lost.longest, nowNanos, true));
+                        (_, lost) -> lost.hasLoaded ? lost : new Losses(lost.longest, lost.hasRetried, nowNanos, true));
     }
 
     /** Null unless this is a retry of such a commit. */
