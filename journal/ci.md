@@ -89,3 +89,23 @@ A run at a load of about 400, part of which was the experiment above, showed thr
   not chosen and the reference did not get. The test's transport now ignores that signal.
 - **`SeededJobsTest` and `OlderIcebergTest`** ran into their limit of 300 s for a test. A seed takes 61 s on two free cores, and forty
   samples of its stack showed no one cause. The limit stays, so these two need about a fifth of that speed. They passed at loads up to 270.
+
+## Two cores, and starved ones
+
+All 377 jobs of `./waybill test` at ed105c93 passed on two cores, one job at a time, in 8,011 s together. Other work shared those cores. One run
+did the first 69 jobs, and a second took the queue from its end, on two other cores.
+
+Several JVMs pinned to one core are a cheap stand-in for a load of 400. That explained [four timeouts in the ledger](bugs/ledger-tests-on-starved-cores.md),
+and found two bugs. After their fixes, these all passed:
+
+| Tests | JVMs at once | Cores | Runs |
+| --- | --- | --- | --- |
+| `ForgottenVoteTest`, `ShortRollbackTest` and `UnmarkedCommitTest` | 8 | 1 | 9, 6 and 6 |
+| 52 classes of the ledger's `raft` package | 14 | 2 | 1 |
+| Every class of `server`, and of `storage` | 7 | 1 | 1 |
+| The console's and HAProxy's six classes, with their clusters and browsers | 4 | 2 | 2 |
+| The thaw in `SlowNodeTest`, with its cluster | 3 | 2 | 21 |
+
+The thaw test waited 25 s for the nodes to be warm. It now slows one until that gives up its tables, which only a node with warm peers does.
+The sleeps that are left mostly set a fault's least length, which a slow machine cannot shorten. By reading, `HangUpTest` and `HaProxyTlsTest` could still
+need luck, and so could the 27 waits that keep Awaitility's default of 10 s. None failed here, so they are unchanged.
