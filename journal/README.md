@@ -168,6 +168,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The demo as a test](demo.md)
 - [Where the manual promised less than the brief](weaker-promises.md)
 - [Runs that the manual used to carry](figures-from-the-manual.md)
+- [Runs that the operating and reference pages used to carry](figures-from-the-operating-pages.md)
 
 ## Checks by models that had not written the code
 
