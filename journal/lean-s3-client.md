@@ -11,7 +11,7 @@ commits a second.
 | HTTP by hand on virtual threads | Not built. It would save one hand-off between threads, at the price of owning TLS, pooling and parsing. |
 | **Vert.x, with our own Signature Version 4** | Chosen. The same four requests cost 0.42 ms, a sixth. Credentials and regions still come from the SDK. |
 
-[docs/operating/storage.md](../docs/operating/storage.md#speed) has the figures. What is left is mostly the kernel's: loopback TCP, and waking
+[docs/operating/storage.md](figures-from-the-operating-pages.md#the-s3-client) has the figures. What is left is mostly the kernel's: loopback TCP, and waking
 an event loop and then a carrier thread. No Java method has 2% of the samples. The signing key is derived once a second.
 
 ## What keeps it honest

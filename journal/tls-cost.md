@@ -1,7 +1,7 @@
 # What TLS costs
 
 We expected the cost to be encryption and a token check on each request. Tokens were already verified once and cached, and
-take 0.3% of a node's CPU. The danger was handshakes. The current figures are in [docs/operating/security.md](../docs/operating/security.md#cost).
+take 0.3% of a node's CPU. The danger was handshakes. The current figures are in [docs/operating/security.md](figures-from-the-operating-pages.md#security).
 
 The first secured run, at 0.15 of the peak on a crowded machine, held 600 commits a second for 40 s. Then it stalled, fell
 below 100 and did not recover. A slow call made the client probe its node on a second connection. The probe was cancelled

@@ -18,7 +18,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.Snapshot;
 
-/** Saves backups, restores the newest, and has the restored cluster take over, by the runbook in docs/operating/operations.md. */
+/** Saves backups, restores the newest, and has the restored cluster take over, by the runbook in docs/operating/backups.md. */
 final class Operator {
     /** The manual's times, less a minute by which a node's time may lag. */
     private static final Duration HOLD = Duration.ofHours(49).minusMinutes(1);

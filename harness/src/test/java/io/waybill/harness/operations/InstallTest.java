@@ -162,7 +162,7 @@ class InstallTest {
         Files.writeString(dir.resolve("waybill.secret"), credential.substring(credential.indexOf(':') + 1));
         shell.run(waybill, "grant", "set", "prometheus", "read", "--namespace", "none", "--uri", uris.getFirst())
                 .output();
-        String settings = Files.readString(dir.resolve("docs/operating/operations.md"))
+        String settings = Files.readString(dir.resolve("docs/operating/monitoring.md"))
                 .replaceAll("(?s).*```yaml\n(.*?)```.*", "global: {scrape_interval: 2s}\n$1")
                 .replace("catalog.example.com:8180", uris.getFirst().getAuthority());
         for (int i = 0; i < uris.size(); i++) {

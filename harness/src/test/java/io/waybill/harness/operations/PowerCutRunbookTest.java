@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The runbook in docs/operating/operations.md for a voter that does not return after a power cut. */
+/** The runbook in docs/operating/failures.md for a voter that does not return after a power cut. */
 class PowerCutRunbookTest {
     private static final String SECRET = "s".repeat(32);
 

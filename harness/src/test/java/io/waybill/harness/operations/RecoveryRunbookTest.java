@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbooks in docs/operating/operations.md for a drill, damage, a full disk and the loss of two disks. */
+/** The runbooks in docs/operating/ for a drill, damage, a full disk and the loss of two disks. */
 class RecoveryRunbookTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 

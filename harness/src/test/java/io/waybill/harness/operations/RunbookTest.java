@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The runbooks in docs/operating/operations.md, step by step, while stock clients write. */
+/** The runbooks in docs/operating/, step by step, while stock clients write. */
 class RunbookTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
