@@ -94,9 +94,36 @@ All 107,408 acknowledged commits landed once, and none of 383 refused ones. Rows
 **Flat is not fast.** The p99 was 5 to 9 s in both periods. The table stood still for 3 to 5 s about twice a minute, far more often than a node was killed, which we put down to stock writers' turns.
 Of those writers' 745 commits other than appends, 218 were acknowledged.
 
+### The second passed too
+
+It ran `94a6ccaf`, which has the new turns. Other work used 3.8 and 2.7 of its cores in the two periods, which favours the later one. There were nine kills.
+
+| Minutes | Commits a second | Our appends | Our others | Stock appends | Nodes' CPU for a commit, ms | Objects | MB | Live files |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 0-5 | 59.7 | 667 / 8,479 | 1,639 / 9,590 | 1,359 / 5,825 | 23.9 | 42,178 | 290 | 5,661 |
+| 5-10 | 59.7 | 163 / 6,994 | 622 / 8,607 | 567 / 4,599 | 18.6 | 85,078 | 674 | 2,766 |
+| 10-15 | 59.7 | 188 / 9,939 | 699 / 10,775 | 627 / 5,860 | 18.3 | 91,676 | 859 | 2,966 |
+| 15-20 | 59.7 | 149 / 1,803 | 579 / 2,256 | 515 / 2,177 | 17.0 | 96,950 | 891 | 2,297 |
+| 20-25 | 59.8 | 151 / 7,426 | 584 / 8,530 | 534 / 4,759 | 22.3 | 99,934 | 963 | 2,512 |
+| 25-30 | 59.5 | 156 / 3,183 | 605 / 4,010 | 538 / 3,610 | 16.9 | 93,050 | 868 | 2,418 |
+| **5-15** | 59.7 | 171 / 9,024 | 647 / 10,103 | 588 / 5,460 | 18.4 | 88,743 | 777 | 2,866 |
+| **20-30** | 59.7 | 154 / 6,774 | 596 / 7,878 | 535 / 4,475 | 19.5 | 96,109 | 910 | 2,465 |
+| **12-21** | 59.9 | 159 / 9,182 | 607 / 10,149 | 548 / 5,204 | 18.5 | 96,829 | 887 | 2,534 |
+| **21-30** | 59.6 | 152 / 6,928 | 591 / 7,976 | 533 / 4,527 | 18.3 | 95,034 | 905 | 2,457 |
+
+All 107,498 acknowledged commits landed once, and none of 272 refused ones. Rows equalled the model's in all 50 comparisons, and none of 8,409 retained snapshots lacked a file.
+
+| | First run | Second |
+| --- | --- | --- |
+| Gaps of over 3 s between snapshots | 59 | 19 |
+| Stock upserts that were acknowledged | 61 of 286 | 284 of 289 |
+| Stock overwrites and position deletes that were | 157 of 459 | **16 of 456** |
+
+The p99 stayed at 7 to 10 s for our client, so turns were not its only cause. What the kills add to it was not measured apart.
+
 ## What is left
 
 - What a refused commit wrote still waits for the orphans' age. The first 15 minutes left about 25 MB that nothing reaches, where the first soak left 534 MB in 20. So storage still grows by some 100 MB an hour, for one to two weeks.
 - Metadata files are about two thirds of the storage. Twenty-one from the first 15 minutes were never deleted, probably those of commits that did not land. The search for orphans takes no such file.
-- A stock overwrite or position delete mostly fails on this table, because its starting snapshot leaves a window of 200 in three seconds.
+- A stock overwrite or position delete nearly always fails on this table. Its starting snapshot leaves a window of 200 in three seconds.
 - The job was run only with Spark's executors in the driver's process.
