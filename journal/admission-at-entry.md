@@ -70,6 +70,8 @@ it landed 640 to 1,040 commits a second, and 12,900 more operations gave up.
 
 ## What is still missed
 
+[Later runs](congestion-collapse.md) measured the narrowed line, and found why `/livez` waited.
+
 - **A restart of all nodes** lands nothing for 5 s and less than is offered for 5 more. That is the compiler, and [no option cures it](cold-start.md#options-when-all-nodes-restart).
 - **Impatient clients on two-core nodes** land about 80% of capacity, and 58% in the worst window. Refusals were 37% of all requests, and the compilers took a core of the six.
   Four in five of the commits that gave up were the one hot table's.
