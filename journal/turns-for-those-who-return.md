@@ -50,11 +50,28 @@ A first try ran four clusters at once with the quick compiler. The cores were so
 | Workload | Append p99, s, before and after | Gave up | Also |
 | --- | --- | --- | --- |
 | `strict-beside-appends.json` | 4.0, 2.0 | 0, 0 | Overwrites landed at 0.3 and **0.1** a second |
+| The same with seed 2 | 3.8, **4.0** | 0, 0 | 0.3 and **0.1** |
 | The same with seed 3 | 2.0, 1.9 | 0, 0 | 0.4 and **0.2** |
 | One of the peak's hot tables, with 25 stock loads and 0.3 stock row deltas a second | 2.0, 1.4 | 0, 0 | The slowest row delta took 5.5 and 2.2 s |
 | 60 appends a second under a window of 200, with Iceberg's own client sending an upsert every 3 s and hopeless overwrites. 150 s on shared cores | 3.7, 0.5 | All 47 upserts landed in both | 18 and 13 overwrites failed |
 | The same with few overwrites, whose first attempts took seconds | 0.5, 0.7 | Likewise | |
 | 60 commits a second, of which 10 are row deltas or overwrites, and one of those is stock | 5.3, 4.8 | 24, **33** | About 45 stock row deltas were offered |
+
+## The peak's busiest tables
+
+The whole peak still lost about one stock row delta a minute. We gave six tables the mix of its busiest ordinary one, with blobs of 55 ms and about twice its stock row deltas, for 110 s on shared cores.
+Three row deltas outlived their 10 s of history, and turns lapsed for 139 s in all. The log suggested two false proofs, which `3a68a4ba` closes:
+
+- A first attempt also writes manifests, so 1.1 s and then 1.4 s passed for keeping up. A retry of over 1 s now gets no margin against the first attempt. A long valid statement then usually lands at its fourth.
+- Transactions borrow these tables, and the next node took every loser for proven. An unproven writer's note now owes it nothing.
+
+| Seed | Build | Row deltas that gave up | Slowest that landed, s | Overwrites that gave up | Append p99, s |
+| --- | --- | --- | --- | --- | --- |
+| 1, one after the other | `0a7f9723`, `3a68a4ba` | 3, 0 | Not noted, 5.6 | 0, 1 | 4.4, 2.0 |
+| 2, side by side | `0a7f9723`, `3a68a4ba` | 0, 0 | 8.1, 15.6 | 2, 2 | 2.8, 2.9 |
+| 2, side by side | `ed105c93`, `3a68a4ba` | 1, 0 | Not noted, 13.8 | 1, 1 | 4.1, 2.3 |
+
+So it is no sure cure. Row deltas still come close to their limit, and an overwrite that stays valid while it falls behind gives up on every build. Serving short turns before long ones was not tried.
 
 ## What is left
 
