@@ -57,6 +57,9 @@ A first try ran four clusters at once with the quick compiler. The cores were so
 | The same with few overwrites, whose first attempts took seconds | 0.5, 0.7 | Likewise | |
 | 60 commits a second, of which 10 are row deltas or overwrites, and one of those is stock | 5.3, 4.8 | 24, **33** | About 45 stock row deltas were offered |
 
+Two soaks of 30 minutes, before and after, show the trade most clearly. Stalls of over 3 s fell from 59 to 19, and stock upserts that landed rose from 61 of 286 to 284 of 289.
+But stock overwrites and position deletes that landed **fell from 157 of 459 to 16 of 456**.
+
 ## The peak's busiest tables
 
 The whole peak still lost about one stock row delta a minute. We gave six tables the mix of its busiest ordinary one, with blobs of 55 ms and about twice its stock row deltas, for 110 s on shared cores.
