@@ -150,6 +150,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [A benchmark that cannot be fooled](referee.md)
 - [A load generator that shares its cores with the system](load-generator.md)
 - [The baseline](baseline.md)
+- [Fewer wake-ups for a busy node](batching.md)
+- [What a backlog wastes](congestion-collapse.md)
 - [Against 6335daf, on one machine](against-6335daf.md)
 - [The peak on one machine](peak.md)
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
