@@ -84,7 +84,8 @@ public final class BackupCommands {
         NodeConfig node = NodeConfig.load(config, System.getenv());
         String source = backup == null ? "the archive" : backup.toString();
         String done = "Restored " + source + " into " + node.dataDirectory()
-                + ". The new cluster deletes no files until you run `waybill cluster take-over`.";
+                + ". The new cluster deletes no files until you run `waybill cluster take-over`."
+                + " That halts the old cluster for good, so do not run it if this is only a drill.";
         try {
             if (archive == null) {
                 Node.restore(node, requireNonNull(backup));

@@ -88,7 +88,12 @@ class UpAndDownTest {
         assertThat(waybill("backup", "restore", "--config", config).error()).contains("DIRECTORY or --archive");
         assertThat(waybill("backup", "restore", "--config", config, "--archive", "--to", "2020-01-01T00:00:00Z")
                         .error())
-                .contains("goes back only to");
+                .contains("goes back only to", "--cluster");
+        Path drill = Files.writeString(
+                dir.resolve("drill.properties"), Files.readString(config) + "\ndata.dir=" + dir.resolve("drill"));
+        assertThat(waybill("backup", "restore", "--config", drill, "--archive", "--drill")
+                        .output())
+                .contains("do not run it if this is only a drill");
 
         assertThat(waybill("up", "--dir", dir, "--restore", "--detach").output())
                 .contains("Restored every commit up to", "depot.kept", "n4 ");

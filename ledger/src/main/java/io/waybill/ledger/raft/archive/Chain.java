@@ -45,7 +45,8 @@ record Chain(Checkpoint checkpoint, List<Segment> segments, List<Segment> later)
         List<Checkpoint> early = all.stream().filter(mayBegin).toList();
         checkArgument(
                 !early.isEmpty(),
-                "The archive of cluster %s goes back only to %s",
+                "The archive of cluster %s goes back only to %s. If that cluster began with a restore,"
+                        + " name the one that it replaced with --cluster",
                 archive.cluster(),
                 Instant.ofEpochMilli(all.getFirst().timeMillis()));
         // The newest checkpoint may be of a history that all disks forgot, so the log is listed from the one before.
