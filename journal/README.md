@@ -174,6 +174,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Checks by models that had not written the code
 
+- [Following the manual on an installed package](following-the-manual.md)
 - [A check from outside](outside-check.md)
 - [An outside check of hot tables](outside-check-of-hot-tables.md)
 - [An outside check of vended keys and the archive](outside-check-of-keys-and-archive.md)
