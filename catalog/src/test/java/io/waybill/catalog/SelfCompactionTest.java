@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A transaction that compacts what its first step added states that step's sequence number, even in a retry. If a rival takes
@@ -132,6 +133,73 @@ class SelfCompactionTest {
         upsertAndCompact(transaction, 2, rows, older);
         catalog.append("t");
 
+        assertRefused(transaction);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void aRetriedTransactionsCompactionBringsBackNoRowsThatARivalDeleted(int format, boolean byEquality) {
+        Transaction transaction = appendAndCompact(format, older);
+        deleteOlderRows(format, byEquality);
+
+        assertRefused(transaction);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2", "3"})
+    void aRivalsEqualityDeletesNeverReachTheCompactedRowsOfALaterTransaction(int format) {
+        Transaction transaction = appendAndCompact(format, rows);
+        catalog.append("t");
+        deleteOlderRows(format, true);
+
+        assertRefused(transaction);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void deletesFromBeforeATransactionDoNotStopItsRetriedCompaction(int format, boolean byEquality) {
+        begin(format, false);
+        deleteOlderRows(format, byEquality);
+        table.refresh();
+        Transaction transaction = table.newTransaction();
+        transaction.newFastAppend().appendFile(rows).commit();
+        compact(transaction, List.of(older), compacted);
+
+        assertLands(true, transaction, compacted, 0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "The library validates the step only from its own transaction on, and the request does not show that")
+    void aRetriedTransactionsOverwriteBringsBackNoRowsThatARivalDeleted() {
+        Transaction transaction = begin(2, false);
+        transaction.newFastAppend().appendFile(rows).commit();
+        transaction
+                .newOverwrite()
+                .deleteFile(older)
+                .addFile(compacted)
+                .validateFromSnapshot(transaction.table().currentSnapshot().snapshotId())
+                .validateNoConflictingDeletes()
+                .commit();
+        deleteOlderRows(2, false);
+
+        assertThatThrownBy(transaction::commitTransaction).isInstanceOf(RuntimeException.class);
+    }
+
+    private Transaction appendAndCompact(int format, DataFile input) {
+        Transaction transaction = begin(format, false);
+        transaction.newFastAppend().appendFile(rows).commit();
+        compact(transaction, List.of(input), compacted);
+        return transaction;
+    }
+
+    private void deleteOlderRows(int format, boolean byEquality) {
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(older, byEquality, format))
+                .commit();
+    }
+
+    private void assertRefused(Transaction transaction) {
         assertThatThrownBy(transaction::commitTransaction)
                 .isInstanceOf(CommitFailedException.class)
                 .hasMessageContaining("Commit it by itself");

@@ -274,6 +274,13 @@ public final class SentSnapshot {
         return parentInRequest == null ? null : RebaseRules.numberForRewrite(read, parentInRequest::deltasSoFar, table);
     }
 
+    /** A first try needs no such check: it has had no rivals, or is checked against them as it is rebased. */
+    private void requireNoUnseenDeletes(Delta read, Definition table, @Nullable SentSnapshot parentInRequest) {
+        if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
+            RebaseRules.requireNoUnseenDeletes(table, read, parentInRequest::deltasSoFar, manifests);
+        }
+    }
+
     /**
      * Whether it is an append that has lost a race, with so many manifests that writers will soon merge them. Each
      * rival would then spend seconds on the same merge. A list that is made here gets the catalog's merges instead.
@@ -325,6 +332,7 @@ public final class SentSnapshot {
             Delta read = inspect(draft.lineage(), parentInRequest);
             read.check().guard(uploads, Map.of());
             requireReadable(read, table);
+            requireNoUnseenDeletes(read, table, parentInRequest);
             WrittenSchema.requireList(listFile.get());
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
@@ -406,6 +414,7 @@ public final class SentSnapshot {
         Map<String, Long> sizes = read.check().corrections();
         read.check().guard(uploads, sizes);
         requireReadable(read, draft.definition());
+        requireNoUnseenDeletes(read, draft.definition(), parentInRequest);
         Listed parent = rebased
                 ? RebaseRules.orConflict(
                         () -> requireNonNull(manifests.parents().get(table, parentId)))

@@ -236,18 +236,54 @@ public final class RebaseRules {
         return ofAllReplaced;
     }
 
+    /**
+     * For a retry of a compaction that follows other steps of its request. Its writer may have looked for rivals only since
+     * one of those steps, and so found none. The request does not say where its first try stood, but each step took one
+     * sequence number, so the number that it states bounds that. Any later deletes may be a rival's.
+     *
+     * @param earlierSteps the latest first
+     */
+    public static void requireNoUnseenDeletes(
+            Definition table, Delta delta, Supplier<List<Delta>> earlierSteps, Manifests manifests) {
+        Optional<Long> stated = delta.added().stream()
+                .filter(FileEntry::isData)
+                .map(FileEntry::dataSequenceNumber)
+                .filter(Objects::nonNull)
+                .min(Long::compare);
+        List<Delta> steps = stated.isEmpty() || delta.removed().isEmpty() ? List.of() : earlierSteps.get();
+        if (steps.isEmpty()) {
+            return;
+        }
+        long seen = stated.orElseThrow() - steps.size();
+        List<Manifest> newer = steps.getLast().parentList().stream()
+                .filter(manifest -> !manifest.isData() && manifest.sequenceNumber() > seen)
+                .toList();
+        try {
+            requireNoDeletesAfter(table, delta, newer, seen, manifests);
+        } catch (Refusal _) {
+            // No further retry of the same steps can win, so it must not wait for a turn.
+            throw Refusal.conflict(
+                    "Snapshot %d rewrites files in a transaction, and may have missed a rival's deletes. Commit it by itself"
+                            .formatted(delta.snapshot().id()));
+        }
+    }
+
     /** A compaction's new files hold the rows as of its base, so a later delete in its old files would be undone. */
     public static void requireNoNewDeletes(
             Definition table, Delta delta, List<Manifest> onto, long baseSequence, Manifests manifests) {
-        Set<String> replaced = Delta.identities(delta.removed());
-        if (replaced.isEmpty()) {
-            return;
+        if (!delta.removed().isEmpty()) {
+            requireNoDeletesAfter(table, delta, newerDeletes(delta, onto), baseSequence, manifests);
         }
+    }
+
+    private static void requireNoDeletesAfter(
+            Definition table, Delta delta, List<Manifest> ofDeletes, long baseSequence, Manifests manifests) {
+        Set<String> replaced = Delta.identities(delta.removed());
         // Equality deletes still reach new files that keep an old sequence number.
         boolean keepsSequence = delta.added().stream()
                 .allMatch(file -> requireNonNullElse(file.dataSequenceNumber(), Long.MAX_VALUE) <= baseSequence);
         for (Optional<Refusal> found :
-                orConflict(() -> manifests.warehouse().parallel().map(newerDeletes(delta, onto), manifest -> {
+                orConflict(() -> manifests.warehouse().parallel().map(ofDeletes, manifest -> {
                     AtomicReference<@Nullable Refusal> first = new AtomicReference<>();
                     DecodedFile.forEach(
                             table,
