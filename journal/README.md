@@ -185,3 +185,4 @@ Each page records one decision: the problem, the options with their numbers, and
 - [An outside check of silent nodes](outside-check-of-silent-nodes.md)
 - [An outside check of events, groups, appenders, signing and the archive](outside-check-of-the-platform.md)
 - [An outside check of zones, the console and deployment](outside-check-of-zones.md)
+- [The last outside check](last-outside-check.md)
