@@ -9,6 +9,55 @@ and a run is void by [the generator's own rule](../docs/reference/workloads.md#w
 Rows are in the order in which they ran. "Waited" is the seconds for which the machine's vCPUs together waited for the host, as the host measured it
 over the whole command. "Stolen" is the generator's figure. Costs are the nodes', for a commit and its load. No report had a broken promise.
 
+## The release's figures
+
+These came last, after [batching](batching.md). The sections below them are of earlier builds. Each series had a fresh 32-core machine, and each build its own generator.
+Cells give the runs in order, and times are in ms. No run was void, and none of Waybill's broke a promise. Whole runs of both builds did not fit in the time, so the alternated ones are cut.
+
+```sh
+jq '.duration_s=90 | .warmup_s=40 | .existing_keys=0 | .faults=[] | .blob_latency_ms=[25,150]' workloads/peak.json >slow.json
+./waybill bench slow.json --scale 0.4 --rehearse 20
+jq '.duration_s=70 | .warmup_s=30 | .existing_keys=0 | .faults=[]' workloads/peak.json >fast.json
+./waybill bench fast.json --rehearse 35
+./waybill bench workloads/peak.json
+```
+
+| | 0.4, slow blobs: 6335daf | `13b625c` | The peak, cut: 6335daf | `91673d9` | The peak, whole: `117caf2` |
+| --- | --- | --- | --- | --- | --- |
+| Stolen, % | 9.2; 0.9; 0.5 | 0.1; 0.2; 0.1 | 1.2; 0.1; 2.2 | 2.3; 0.2; 0.1 | 0; 0 |
+| Commits/s | 1,617; 1,597; 1,597 | 1,598; 1,598; 1,599 | 2,728; 3,467; 3,096 | **3,672**; 4,003; 4,012 | 4,007; 4,006 |
+| Gave up | 106; 0; 0 | 0; 0; 0 | 6,263; 209; 137 | **63**; 0; 0 | 0; 0 |
+| The same in warm-up | 220; 0; 0 | 0; 0; 0 | 2,168; 37; 22 | 37; 0; 0 | 0; 0 |
+| Commit p50 | 8,385; 262; 254 | 154; 157; 153 | 24,494; 11,084; 16,572 | 4,956; 76; 46 | 86; 66 |
+| Steady append p99, worst group of our client | 48,824; 509; 467 | 268; 270; 268 | Never; 31,343; 27,034 | 7,766; 187; 101 | 377; 279 |
+| The same of stock clients | 30,507; 802; 776 | 587; 589; 598 | Never; 23,200; 27,066 | 11,289; 388; 186 | 790; 530 |
+| Load p99 | 11,739; 110; 106 | 37; 43; 39 | 29,344; 17,514; 22,053 | 7,119; 101; 53 | 398; 252 |
+| CPU | 7.93; 6.47; 5.99 | 4.19; 4.86; 4.23 | 5.07; 4.06; 4.40 | 3.37; 3.18; 3.04 | 3.17; 3.22 |
+| KB | 134; 147; 148 | 58; 58; 58 | 114; 119; 120 | 43; 52; 53 | 57; 57 |
+| PUTs | 2.63; 2.51; 2.51 | 2.56; 2.56; 2.56 | 2.55; 2.52; 2.54 | 2.57; 2.43; 2.41 | 2.44; 2.43 |
+
+- **The latencies at 0.4 are met.** That build had two event loops a node, and the release has four, which cost about 0.15 ms more of CPU at a light load.
+- **At the peak, by medians, CPU is 0.72 of 6335daf's, against a target of 0.5, and bytes are 0.44, against 0.4.** PUTs are 0.96. 6335daf never reached the rate, so its histories and replies stayed shorter.
+  At equal rates, at 0.4, the three are 0.65, 0.40 and 1.02. [What is left](batching.md#what-is-left) does not add up to the further 30% of CPU.
+- **One machine carries the whole peak again,** with a day's keys and the leader killed, in both runs. It is 82% busy, and one of the three cut runs fell behind.
+- **The kill misses the limits that are set for separate machines.** There was one election, and a gap of 353 and 355 ms. The commits' p99 was 376 and 274 before, 2,398 and 2,357 for 3 s, 1,774 and 1,102 for the next 5, and then the usual.
+  After the node's return it rose again, to 1,054 and 823. We did not look into that.
+
+### Beside the peers
+
+`79c1d0c`, with `saturate-stock.json` and `saturate-native.json`, `--strict --closed-loop 384 --rehearse 25`. Cells are commits a second, with the p99. Nobody gave up.
+Each peer answered some repeats of a landed commit with another outcome.
+
+| | Fast blobs | Slow blobs, one run |
+| --- | --- | --- |
+| Waybill, stock clients | 4,094 (241); 4,316 (226); 4,099 (234) | 992 (724) |
+| Waybill, our client | 9,576 (98); 10,333 (77); 10,391 (76) | 3,473 (244) |
+| Iceberg's reference server | 1,982 (526); 1,971 (628); 1,417 (863) | 773 (930) |
+| Unity Catalog | 745 (770) | 226 (2,253) |
+
+**That is 2.1 and 5.2 times the best peer, against targets of 3 and 10.** The machine was 75 to 80% busy. In a like run with our client, the generator and the blob service took 9.6 cores, so at ten
+times they would need 19, and the nodes 29. With slow blobs it was 31 to 43% busy, so those figures are 384 writers' latency and not a capacity.
+
 ## At 0.4 of the peak, with slow blobs
 
 No run was void, had an election or listed an error. Groups are in the workload's order, so the hot tables' come first. Times are in ms.

@@ -4,6 +4,8 @@
 6.64 to 7.10. We expected the guards and the deciding of commits to be the cause. **They are not, and work on them cannot reach the target.**
 All of `Catalog.handle` is a fifth of the nodes' CPU at 0.2 of the peak, and 30% at the peak. We did not profile 6335daf again, so the difference between the two is still unexplained.
 
+The largest gain came later, from [waking threads less often](batching.md).
+
 ## The profile
 
 Three nodes under `./waybill bench`, at 0.2 of the brief's peak with slow blobs, no keys and no faults, on 12 quiet cores. async-profiler
