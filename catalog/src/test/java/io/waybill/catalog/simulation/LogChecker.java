@@ -32,11 +32,13 @@ final class LogChecker implements Truth.Listener {
     private final World world;
     private final DeletionChecker deletions;
     private final WriteChecker writes;
+    private final PositionChecker positions;
 
-    LogChecker(World world, DeletionChecker deletions) {
+    LogChecker(World world, Truth truth, DeletionChecker deletions) {
         this.world = world;
         this.deletions = deletions;
         this.writes = new WriteChecker(world);
+        this.positions = new PositionChecker(world, truth, writes);
     }
 
     @Override
@@ -53,6 +55,11 @@ final class LogChecker implements Truth.Listener {
             } else {
                 checkWrites(attempt, added, expected, before, after);
             }
+        } else {
+            added.forEach((name, snapshots) -> {
+                Version table = after.tables().get(name);
+                expected.replace(name, positions.check(sameTable(table, before), snapshots, table));
+            });
         }
         Map<String, Essence> actual = Maps.transformValues(after.tables(), Version::essence);
         (attempt == null ? SAVED : LINEAR_HISTORY)
@@ -90,8 +97,10 @@ final class LogChecker implements Truth.Listener {
                 .orElse(attempt != null && attempt.intents.getFirst() instanceof Intent.Register it ? it.file() : null);
     }
 
+    /** Null for a snapshot that the catalog made by itself. */
     private Attempt makerOf(Snapshot snapshot) {
-        return world.attempts.get(Integer.parseInt(snapshot.summary().get(Attempt.NUMBER)));
+        String number = snapshot.summary().get(Attempt.NUMBER);
+        return number == null ? null : world.attempts.get(Integer.parseInt(number));
     }
 
     /** The attempt that succeeds here and is no write. Writes are known by their snapshots, since they may have no key. */
@@ -175,7 +184,8 @@ final class LogChecker implements Truth.Listener {
                         "%s is dated before %s was made",
                         snapshot,
                         attempt);
-                writes.check(steps.get(i), parent, snapshot, after.tables().get(name));
+                writes.check(
+                        steps.get(i).plan(), parent, snapshot, after.tables().get(name));
                 parent = snapshot;
                 sequence = snapshot.sequenceNumber();
             }

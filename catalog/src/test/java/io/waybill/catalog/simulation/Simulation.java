@@ -43,7 +43,7 @@ final class Simulation {
         Truth truth = new Truth(world);
         cluster = new Cluster(world, decorator);
         operator = new Operator(world, cluster, truth);
-        truth.tell(new LogChecker(world, new DeletionChecker(world, truth, operator::backedUp)));
+        truth.tell(new LogChecker(world, truth, new DeletionChecker(world, truth, operator::backedUp)));
         collection = new CollectionChecker(world, truth);
         ReplyChecker checker = new ReplyChecker(world, truth);
         clients = IntStream.range(0, scheduler.pick(List.of(3, 6, 12, 24)))

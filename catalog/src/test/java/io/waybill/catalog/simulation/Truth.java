@@ -13,6 +13,7 @@ import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Replica;
 import io.waybill.tables.gzip.Segment;
+import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.TableState;
@@ -131,6 +132,11 @@ final class Truth {
                                         .map(table::head)
                                         .toList())
                         .isPresent();
+    }
+
+    /** False from when a table comes back until the search for its files has passed. */
+    boolean isChecked(Version table) {
+        return CheckRow.isChecked(new Reader(replica), table.id());
     }
 
     /** Follows the log back to a backup. */

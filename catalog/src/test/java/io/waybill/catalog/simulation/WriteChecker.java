@@ -60,8 +60,7 @@ record WriteChecker(World world) {
     }
 
     /** @param table as the snapshot's commit left it */
-    void check(Intent.Write write, Snapshot parent, Snapshot snapshot, Version table) {
-        Plan plan = write.plan();
+    void check(Plan plan, Snapshot parent, Snapshot snapshot, Version table) {
         LINEAR_HISTORY.check(
                 Objects.equals(snapshot.parentId(), Version.idOf(parent)),
                 "%s is not on %s",
