@@ -41,7 +41,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Times loads and commits on a managed table with a window and a long history, in turns with a table that has the same
- * properties and only as many snapshots as the window. Not part of the suite: see docs/concepts/window.md.
+ * properties and only as many snapshots as the window. It runs only when named: {@code -Dtest=WindowBenchmark}.
  */
 class WindowBenchmark {
     private static final int SNAPSHOTS = Integer.getInteger("snapshots", 1_000_000);

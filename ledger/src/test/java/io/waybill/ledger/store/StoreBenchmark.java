@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The figures in docs/internals/storage-format.md. It runs only when named: {@code -Dtest=StoreBenchmark}. */
+/** The figures in docs/internals/keys-at-scale.md. It runs only when named: {@code -Dtest=StoreBenchmark}. */
 class StoreBenchmark {
     private static final long KEYS = Long.getLong("keys", 10_000_000);
     private static final int COMMANDS = Integer.getInteger("commands", 1_000_000);

@@ -3,7 +3,7 @@ package io.waybill.harness.faults.history;
 import com.google.errorprone.annotations.FormatMethod;
 import org.jspecify.annotations.Nullable;
 
-/** What a fault run checks. docs/concepts/promises.md gives each one's mechanism. */
+/** What a fault run checks. docs/internals/fault-tests.md says what breaks each one. */
 public enum Promise {
     DURABLE("An acknowledged commit survives"),
     AT_MOST_ONCE("A commit takes effect at most once"),
