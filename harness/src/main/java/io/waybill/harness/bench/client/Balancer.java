@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 public final class Balancer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final long CHECK_TIMEOUT_MILLIS = 2000;
+    private static final long CHECK_TIMEOUT_MILLIS = 500;
+    private static final long TLS_CHECK_TIMEOUT_MILLIS = 2000;
     private static final int MISSES_FOR_SILENCE = 2;
     private static final int RESEND_LIMIT = 120_000;
 
@@ -40,7 +41,8 @@ public final class Balancer implements AutoCloseable {
 
     Balancer(Vertx vertx, List<URI> nodes) {
         this.nodes = nodes;
-        this.checks = new Connections(vertx, 2, CHECK_TIMEOUT_MILLIS);
+        boolean tls = "https".equals(nodes.getFirst().getScheme());
+        this.checks = new Connections(vertx, 2, tls ? TLS_CHECK_TIMEOUT_MILLIS : CHECK_TIMEOUT_MILLIS);
         if (nodes.size() > 1) {
             for (URI node : nodes) {
                 Thread.startVirtualThread(() -> watch(node, "readyz", down));
