@@ -153,6 +153,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Fewer wake-ups for a busy node](batching.md)
 - [What a backlog wastes](congestion-collapse.md)
 - [Against 6335daf, on one machine](against-6335daf.md)
+- [Earlier benchmarks](earlier-benchmarks.md)
 - [The peak on one machine](peak.md)
 - [Two ceilings, and what 40,000 commits a second would need](ceilings.md)
 - [What a commit costs in the catalog](commit-cost.md)

@@ -109,3 +109,40 @@ A power loss was not run.
 ## A third question
 
 Which work is wasted once two nodes have fallen behind, and does a cheaper commit, or a fourth node, end the collapse? Only separate machines keep a dead node's cores from the survivors at this rate.
+
+**The collapse is rarer, and the target is still missed.** Each letter is a new set of machines. We did not run four nodes or a power loss.
+
+| Rig | Build | Leader is | Commit p99 before, first 3 s, worst later, ms | Gave up in the run | CPU, ms |
+| --- | --- | --- | --- | --- | --- |
+| A | `ed105c93` | Killed | 783; 1,713; 1,242 | 3 | 2.81 |
+| A | The same | Cut off | 847; 5,693; 2,607 | 15, and 39 of unaided clients | 2.74 |
+| | | Cut off | 813; 6,681; 12,337 | | |
+| | | Cut off | 867; 6,398; 4,686 | | |
+| B, **void:** we cut 3.5 s late | `556c7e38` | Killed | 1,037; 3,942; 3,568 | 5 | 2.50 |
+| | | Cut off | 916; 5,034 in 5 s; 2,322 | | |
+| C, **void:** hosts took 32% and 20% | `06ad4912` | Behind from the first second | | 144,465 | 4.25 |
+| C with those two replaced, **void:** 11% | The same | [Cut off, killed, frozen, stuttering](../docs/reference/benchmarks.md#on-separate-machines) | | 9, and 4 of unaided clients | 2.76 |
+
+None of these broke a promise. The machines differ by more than the builds, so the table credits neither [batching](batching.md) nor [more event loops](congestion-collapse.md).
+
+### A cut had a cause of its own
+
+Loads that were due in a cut's first two seconds had a p99 of 5.3 to 5.7 s, which is their timeout. The node that was cut off released its callers once, after 0.4 s. The others were not ready by then,
+so a balancer could send callers back, and those were held. It now releases them every 0.4 s for 4 s. Those loads' p99 fell to 1.5 s, and no unaided client failed.
+
+**Wrong guess.** The node's metrics showed no release at all, and we first believed them. They count a request when its work ends, and not when its caller is answered.
+
+### What stops it
+
+A fault costs 0.5 to 1 s, of which a killed JVM takes 0.2 s to close its sockets. That leaves 2,000 to 4,000 commits waiting. Two nodes have about a tenth to spare, so they need 5 to 10 s
+to work that off, and a stock append waits in their line four times. In the first 4 s the compiler also takes 7% and cold reads 6%. To drain it within 3 s they would need about a third to spare.
+
+About one stock row delta a minute also gives up, with or without a fault. [Its turns](turns-for-those-who-return.md) changed again after these runs.
+
+### As a user would have it
+
+On rig B the nodes then had TLS, the admin's token, 350 million keys, and managed tables with a window and a retention of a minute. They needed 35 s to catch up from their start, and then carried the peak for 150 s.
+The p99 before the kill was 2,384 ms, and the run took 3.38 ms a commit. After the kill they landed about 2,600 a second, with handshakes timing out, and 9,123 operations gave up. That build had two event loops.
+
+**Its check reported 7,278 broken promises, of two kinds that we traced to the generator.** It took the window's placeholder for a fork on 46 tables, and it found no cause for 7,232 refusals, whose examples were all stock expiries, which a window forbids.
+Its stand-in also failed on the placeholder's tag, which made about 2,300 of those give-ups. It reported no lost or doubled file. With the generator mended, a run at 0.015 of the peak broke none. We did not repeat the whole run.

@@ -42,3 +42,8 @@ A tenth of the peak with slow blobs on twelve quiet cores, one run of each, with
 At the whole peak, overloaded nodes missed a check of 0.8 s every few seconds, and each time all their requests were sent again. Small nodes took 1.6 to 3 s over a check in a burst.
 Only a node's peers can tell silent from busy, as our client has them do. So a check now has 2 s. **That gives up the freeze's target for stock clients,** who wait about 4 s.
 The run with this change fell behind too, so we have no figure for the harm that it prevents. The second row above had `PATIENCE=400ms`, which suits nodes with cores to spare.
+
+## Back to one second
+
+With [an event loop for each core](congestion-collapse.md), we asked two nodes for `/livez` about five times a second through the faults of one run at the peak. One answer took over 0.4 s, and that took 0.5.
+So a check now has 500 ms, in HAProxy and in the generator's stand-in. With TLS it keeps 2 s, since each check is a handshake. We have not run a freeze at the peak since.

@@ -111,3 +111,20 @@ The leader also reads its whole checkpoint once to check it, at full speed, whic
 
 **The question.** Do twelve 8-core nodes carry three times the peak through the loss of a zone, and if not, what stops them? Twelve nodes on one machine were overloaded at a fortieth of that rate.
 The smallest rig that answers it is three times the peak's: nine machines for blobs and fifteen for the load. Six nodes at the peak itself check the rule for sizing.
+
+**They do not.** We used eight or nine machines for blobs and thirteen for the load. [The manual](../docs/scale.md#figures) has the last three runs.
+
+| Build | Offered | Hosts took, of the worst node; of the worst blob machine | Result |
+| --- | --- | --- | --- |
+| Near `6080d398` | 12,000 from the first second | 36% in a test before; 46% | Landed 7,000 to 11,000 in nearly every window. Owners changed several times a second. Stopped unchecked |
+| Near `91673d9c`, with [the new lag rule](outside-check-of-zones.md) | 4,000, 8,000 and then 12,000 | 46%; 60%, of their busy time | Carried 12,000 for 10 s. Then weights fell, up to six nodes were out at once, and it landed 6,500 to 8,800. Stopped unchecked |
+| The same, on the same machines | 8,000 | 13%; 18% | Carried through a cut and a kill of the leader's zone, at 4.73 ms a commit |
+| The same, six nodes | 4,000 | 36%; 44% | Carried the cut's first 18 s. Then a blob machine dropped 694,000 packets, and its writes took 10 s. We did not find out whether our retries prolonged that |
+
+**The bottleneck is the nodes' CPU.** We had computed 0.08 ms on every node for each commit, from three nodes with 30,000 tables. A fit to three and twelve gives 0.23, which also takes in the extra forwarding.
+With 100,000 tables, RocksDB's compactions took 12 to 14% of the nodes' CPU, and its reads 13%. Half of the reads were of tables that had moved or were cold, and a fifth were conditions whose
+rows had left the cache. By that fit, eight survivors need 6.1 cores each at 12,000 a second, and have about 5.5. The lag rule did not keep the owners still under a real overload.
+
+We tried write buffers of 200 MiB with a first level of 1 GiB. In one pair of runs of `StoreBenchmark#costOfACommit`, a command took 51 µs for 57, and a cold table's first row 75 for 63. That was not worth the memory.
+
+The limit is below 1.5 times the target, which calls for [nodes that store nothing](set-aside/diskless-nodes.md). We did not build them again. We learned of the limit too late to test so large a change.

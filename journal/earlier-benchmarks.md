@@ -1,0 +1,187 @@
+# Earlier benchmarks
+
+These runs stood in the manual until [later ones](../docs/reference/benchmarks.md) replaced them.
+
+## On one machine
+
+The generator, three nodes and the blob service share a virtual machine with 32 AMD EPYC vCPUs, 128 GB and JDK 25, and every write is synced.
+The two builds ran in turn, three times each, each with its own generator. Nothing else ran, but the hosts have other tenants, and
+**results differ greatly with what those take**. Cells give the runs in order. The journal has every group's figures.
+
+### At 0.4 of the peak, with slow blobs
+
+```sh
+jq '.duration_s=60 | .warmup_s=15' workloads/peak-steady-slow-blobs.json >w.json
+./waybill bench w.json --scale 0.4 --rehearse 15
+```
+
+| | `6335daf` | `f3a6ef9` |
+| --- | --- | --- |
+| Gave up, of 71,900 | 2; 0; 0 | 0; 0; 0 |
+| Commit p50, ms | 350; 272; 265 | 157; 157; 158 |
+| Append p99, Waybill's client, ms | 3,758; 580; 535 | 286; 295; 300 |
+| The same, stock clients | 4,555; 884; 869 | 608; 582; 602 |
+| The same, Iceberg's own client | 4,489; 908; 919 | 639; 630; 624 |
+| Load p99, ms | 1,414; 146; 138 | 46; 47; 48 |
+| CPU, ms | 7.2; 6.8; 6.4 | 4.9; 5.0; 5.2 |
+| KB sent | 137; 138; 138 | 56; 56; 56 |
+| PUTs, GETs and HEADs, median | 2.50, 1.06, 1.02 | 2.56, 1.18, 1.12 |
+
+Every run carried the 1,599 commits a second that were offered, and none was void. The host withheld CPU in `6335daf`'s first.
+
+### The peak, with fast blobs and the leader killed
+
+```sh
+jq '.duration_s=60 | .warmup_s=15 | .existing_keys=0 | .faults[0] += {at_s:33, for_s:10}' workloads/peak.json >w.json
+./waybill bench w.json --rehearse 20
+```
+
+| | `6335daf`, runs 2 and 3 | `e87c862`, run 1: **void** | Run 2 | Run 3 |
+| --- | --- | --- | --- | --- |
+| Commits/s, of 4,008 | 2,392; 2,388 | 2,253 | 4,018 | 3,324 |
+| Gave up, of 180,000 | 24,332; 16,756 | 47,059 | 0 | 3, and 5 in warm-up |
+| Commit p50, ms | 28,951; 27,181 | 31,015 | 124 | 8,626 |
+| Steady append p99, Waybill's client, ms | Never | Never | 351 | 15,712 |
+| The same, stock clients | Never | Never | 626 | 21,873 |
+| Load p99, ms | Never | Never | 546 | 16,343 |
+| Longest gap after the kill, ms | 821; 687 | 1,217 | 349 | 426 |
+| CPU, ms | 6.1; 6.1 | 4.6 | 3.3 | 4.0 |
+
+"Steady" leaves out the 5 s after the kill. The host took 27% of the CPU in the void run, and `6335daf`'s first was stopped after 235 s with no report.
+
+The peak is at this machine's limit: run 2 kept it 83% busy, with 10 cores for the generator. Every other run fell behind in warm-up,
+before the kill, and never caught up.
+
+With the default rehearsal of 40 s, a later build carried it three times of three, and nobody gave up. Its commit p50 was 67, 151 and 79 ms, its p99 459, 970 and 601 ms
+with the kill, and its CPU 3.3 ms.
+
+### Overload
+
+Three nodes have two or three cores each, and the peak's mix at 400 commits a second. The journal has the method and every run.
+These figures, and the three runs just above, are of a build close to `31ce57b3`, whose receiving nodes could hold any request back. Today's hold only a flood of reads, and are **not measured**.
+
+| One run, unless three are listed | |
+| --- | --- |
+| 37,000 loads a second on 3,000 connections, slow blobs | Commit p99 of 750 to 820 ms, from 700 |
+| Three times a capacity of 1,520 commits a second, for 30 s | 1,530 a second land, with no election. 27,226 outlast their 30 s of retries |
+| All nodes are killed and started | The usual p99 is back after 25 s, and nobody gives up |
+| Timeouts of 500 ms and twice the peak for 10 s, on the whole machine | 3; 3; 6 give up. The usual p99 is back 20 s after the burst |
+
+## On separate machines
+
+Three 8-core nodes, three machines for the blob service and five for the load ran by this procedure. The workload is the peak with slow blobs,
+an archive and no keys, after 30 s of rehearsal. Each fault hits the leader for 30 s. The first column is the best of three runs on the fastest machines that we were given, and had
+`-XX:G1NewSizePercent=20`. The others are one later run on slower ones, with 80 s between faults.
+
+| | Kill | Kill | Cut | Freeze | Stutter |
+| --- | --- | --- | --- | --- | --- |
+| Longest gap, ms | 546 | 700 | 899 | 653 | 348 |
+| Commit p99 before the fault, ms | 811 | 1,166 | 1,087 | 18,432 | 1,484 |
+| In its first 3 s | 2,263 | 4,493 | 22,757 | 17,449 | 22,168 |
+| In the worst 5 s after that | 1,560 | 5,485 | Never | 16,957 | Never |
+
+Nobody gave up in the first run, and 15,506 commits did in the second. By their CPU, two such nodes can do 3,700 to 4,100 commits a second. Once they fall behind they land 2,000 to 3,000, or fewer.
+**So three 8-core nodes leave no margin for a fault at the peak.** The journal has every run, worse and void ones too.
+
+## Against 27a0e44
+
+At 0.4 of the peak with fast blobs, the nodes of `e0a4477` took 12.7 cores where those of `27a0e44` took 9.3.
+The journal has the method and the ranges.
+
+## Measured before release 0.1.0
+
+These figures are of older builds, on one 32-core machine as above. Their generator's stock clients made fewer requests to storage, and its native ones
+retried conflicts without limit.
+
+### Variations
+
+Single runs on other machines of the same kind, with no keys and no fault, timed for 30 s.
+
+| Run | Commit | Commits/s | Gave up | Append p99, worst group: our client; stock | Loads/s, and p99 |
+| --- | --- | --- | --- | --- | --- |
+| `peak.json --scale 0.6` on 26 cores, the highest rate seen to hold 50 and 150 ms | `f82be6d` | 2,399 | 0 | 42 ms; 62 ms | 2,405, 21 ms |
+| `--scale 0.5`, with blobs at 25 ms median and 150 ms p99 | `f82be6d` | 1,998 | 0 | 367 ms; 667 ms | 2,010, 49 ms |
+| `peak.json --strict` | `010dc35` | 3,671 | 7,157 | 698 ms; never | 4,000, 151 ms |
+| `heavy-reads.json`, with a profiler | `f82be6d` | 4,000 | 0 | 172 ms; 334 ms | 20,026, 86 ms |
+
+- With `--strict`, stock writers on the ten hot tables land only 22 of their 351 commits a second. Everyone else lands all,
+  and stock writers on the other tables have a p99 of 610 ms at worst. Turn rebase on for hot tables.
+- The target for 20,000 loads a second beside the peak is a p99 of 20 ms, and it is **missed**.
+
+### Against other catalogs
+
+Appends to 3,000 tables of 30 columns and 20 snapshots, with 384 under way. The catalogs take turns, three runs each, of 10
+timed seconds after at least 30 of warm-up. Waybill has three replicas, and the reference server one PostgreSQL 15 with fsync.
+Stock clients run without rebase. Both use the same blob service.
+
+```sh
+./waybill bench workloads/saturate-stock.json --strict --closed-loop 384 --rehearse 25 --uri URIS
+./waybill bench workloads/saturate-native.json --strict --closed-loop 384 --rehearse 15 --uri URIS
+```
+
+| Commits/s: median (range) | Stock clients | p99 ms | Waybill's client | p99 ms |
+| --- | --- | --- | --- | --- |
+| Waybill at `da02261` | 3,823 (3,487-4,642) | 247 | 8,326 (7,641-9,824) | 89 |
+| Iceberg 1.12.0's reference server, JDBC | 2,004 (1,246-2,205) | 668 | | |
+| On another host: Waybill at `de0b23b` | 4,955 (4,798-5,157) | 210 | 9,852 (9,625-10,660) | 86 |
+| Waybill's first version, `99c1bb1` | 2,986 (2,338-3,039) | 295 | 4,841 (4,532-5,291) | 153 |
+| The reference server | 2,007 (1,634-2,194) | 554 | | |
+
+By the medians, Waybill does 1.9 times the reference server's commits with stock clients and 4.2 times with its own, and **misses**
+the targets of 3 and 10 times. The other host gave 2.5 and 4.9. Runs on one host differ by more than that: three more of the same
+commit gave 3,854 to 5,868 with stock clients.
+
+The reference server fails the promise check: in the cases examined, it answered the repeat of a commit that had landed with a 409. Nessie
+0.99.0 did 201 commits a second (159-214), with 128 under way, on a machine of the same kind.
+
+# Appends on 3 to 24 machines
+
+## Figures
+
+| Catalog machines | Workers; tables; keys | Under way | Commits/s | p50 / p99, ms | Cores a node | Blob + worker machines |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 | 1,200; 30,000; none | 1,536 | **10,226** | 142 / 330 | 4.0-4.4 | 1 + 3 |
+| 6 | the same | 3,072 | **15,905** | 171 / 491 | 4.1-4.5 | 2 + 6 |
+| 12 | the same | 4,608 | **21,573** | 143 / 1,108 | 3.3-4.6 | 3 + 6 |
+| 24 | the same | 6,144 | **28,957** | 153 / 999 | 2.5-4.3 | 5 + 9 |
+| 24 | 12,000; 300,000; 350 million | 6,144 | **23,046** | 172 / 1,488 | 3.1-4.6 | 5 + 9 |
+
+No commit in the table gave up, and the promise check passed in every run. After the fourth, all 24 replicas had the same
+hash. The runs with several blob services had no working real stock clients.
+
+## Method
+
+The figures on this page were recorded in `a1f6067`, before release 0.1.0.
+Each row is one run, with a profiler attached, on AMD EPYC virtual machines with 8 cores and 32 GB. Their speeds vary by
+up to a factor of two, and two like runs differed by 6%. Their network is tunnelled, which costs 3 ms a round trip and
+about 1.5 cores on each catalog machine. The first three rows predate a change to the store, which gave 6% more in one
+pair of runs on 24 machines.
+
+The workload is `workloads/saturate-native.json` with the workers and tables above, 2 snapshots a table at the start, a
+rate of 60,000 as its upper limit, and 70 s (80 s in the last row) of which the last 20 are timed. Each operation loads a
+table and appends to it with Waybill's client, with no blob delay and no faults. It is prepared as below, and run as in
+workloads.md.
+
+    ./waybill bench FILE --uri URIS --closed-loop 6144 --rehearse 5 --prepare run
+
+For the last row, `KeyLoader` wrote the keys into each stopped node's store, where they took 15 of the disk's 24 free GB.
+The nodes had `limits.connections=15000`. The 27 worker processes came close to their 20,000 open files each.
+
+## The limit
+
+Storing and applying the log costs **each** node 0.07 to 0.09 ms of CPU for every commit in the cluster. So it takes a
+growing share of the nodes, and adding nodes does nothing for it.
+
+| Share of the nodes' CPU, by thread | 3 nodes | 6 | 12 | 24 |
+| --- | --- | --- | --- | --- |
+| Applying commands and writing them to the store | 13% | 17% | 24% | 32% |
+| RocksDB's flushes and compactions | 2% | 9% | 13% | 17% |
+| Raft and its network | 6% | 6% | 7% | 7% |
+| Requests, blob I/O and the rest, which spread | 79% | 68% | 56% | 44% |
+
+With no catalog work at all, the ledger alone stored 51,000 commands a second on 7 of these machines and 41,000 on 24.
+That is the ceiling for one log on this hardware. A loaded cluster meets it sooner: on 24 machines, nodes fell out of the
+set of owners for a second or two, about once in every four seconds, and the p99 is a second.
+
+The leader also sends each commit to each node, about 0.45 KB after compression. On 24 nodes at 29,000 a second, that is
+2.4 Gbit/s.
