@@ -50,3 +50,8 @@ A sink that stops before its first commit has no row, and loses its pending file
 
 One listing of the table, once in each age. Foreign metadata sorts after the data, so the candidates are held until its end, and listed again if they are over 200,000. Every 200,000 old enough files, live ones too, take one look.
 It has been run on listings in memory and not on a store, since a node cannot be made to wait a day.
+
+## Off by default
+
+The search first ran on every managed table, with an age of seven days. That [deleted other people's files](bugs/BR34-orphan-search-by-default.md), and no rule about names can
+prevent it. It now runs only where an owner has set the age. A longer default age was no answer, since another catalog's live files reach any age.

@@ -14,7 +14,7 @@ Read at Iceberg 1.12.0 (`core`, `spark/v4.1`, `flink/v2.1`, `kafka-connect`), Sp
 
 | Case | Source | What the retry does | Verdict |
 | --- | --- | --- | --- |
-| The label `append` | `BaseRowDelta.operation`, `BaseOverwriteFiles.operation` | A validated update that only adds data files has this label. An overwrite by filter never does, even of no rows (`ManifestFilterManager.containsDeletes`) | Proves nothing |
+| The label `append` | `BaseRowDelta.operation`, `BaseOverwriteFiles.operation` | A validated update that only adds data files has this label. Java's overwrite by filter never does, though PyIceberg's does, even of no rows (`ManifestFilterManager.containsDeletes`) | Proves nothing |
 | Spark's INSERT and streams | `SparkWrite.BatchAppend`, `StreamingAppend` | Validates nothing | Passes all |
 | Spark 4.1's MERGE | `WriteToDataSourceV2Exec.getWriteSummary`; `BaseSparkWrite.setMergeSummaryProperties`, in 1.11.0 too, the first release for Spark 4.1 | Validates. It sets `spark.merge-into.*` even for counts of 0 | So an append from its writer without those is blind |
 | A MERGE with only `WHEN NOT MATCHED` | Spark's `RewriteMergeIntoTable` | Becomes an anti-join and `AppendData`, so validates nothing | Passes all. Two of them double a key on any catalog |
@@ -38,7 +38,8 @@ Read at Iceberg 1.12.0 (`core`, `spark/v4.1`, `flink/v2.1`, `kafka-connect`), Sp
 
 One hole stays. The lack of a label is weaker evidence than a label. Spark finds a MERGE by looking for `MergeRowsExec` in the plan, and an accelerator may replace that:
 NVIDIA's had to be taught to pass the summary on (NVIDIA/cudf-spark pull request 15429, read in excerpt). Such a MERGE that matches no row is, byte for byte, an INSERT. The
-alternative is to keep every Spark INSERT strict, which is the 1.9 a second. The manual says how to tell, and what to set.
+alternative is to keep every Spark INSERT strict, which is the 1.9 a second. The manual said how to tell, and what to set. That was the wrong choice, and
+[consent-to-rebase.md](consent-to-rebase.md) takes it back.
 
 A statement that was planned under `serializable`, and commits after its table was changed to `snapshot`, is judged by the new level. Its retry would use the old.
 
