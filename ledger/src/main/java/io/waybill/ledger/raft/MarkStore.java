@@ -28,7 +28,10 @@ public interface MarkStore {
     /** Replaces what is under a name, which is a relative path. A reader sees the old bytes or the new. */
     void write(String name, byte[] mark);
 
-    /** The names in a folder, which ends with a slash. A place that cannot list shows none. */
+    /**
+     * The names in a folder, which ends with a slash. A place that cannot list shows none. An object store takes any other
+     * beginning of a name too, for which a file system shows none.
+     */
     List<String> list(String folder);
 
     /** Does nothing if the name is not there. */

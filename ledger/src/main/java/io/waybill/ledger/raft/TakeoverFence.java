@@ -12,6 +12,7 @@ import com.google.common.primitives.Longs;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
+import io.waybill.ledger.raft.guard.MarkListing;
 import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,7 +24,6 @@ import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +39,6 @@ final class TakeoverFence {
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverFence.class);
     private static final String HOLDER = "taken-over-by";
     private static final String REPLACED = "replaced/";
-    private static final Pattern MARK_OF_A_NODE = Pattern.compile("\\p{XDigit}{16}/.+");
     private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     /** For how long storage's word lets a voter confirm changes. */
     private static final Duration CHANGES_LAST = Duration.ofSeconds(3);
@@ -198,9 +197,7 @@ final class TakeoverFence {
     /** The names of other clusters' marks: the cluster, a slash and the node. */
     private Stream<String> othersMarksIn(MarkStore location) {
         String own = DataDirectory.name(cluster.getAsLong()) + "/";
-        return location.list("").stream()
-                .filter(MARK_OF_A_NODE.asMatchPredicate())
-                .filter(name -> !name.startsWith(own));
+        return MarkListing.backgroundMarksIn(location).stream().filter(name -> !name.startsWith(own));
     }
 
     private Multimap<String, ByteBuffer> readOthersMarks() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A bucket with versioning limits the writes to one name, and may list slowly or incompletely. */
@@ -26,6 +27,25 @@ class VersionedBucketTest extends ForgetfulDisks {
 
         RaftLedger node = cluster.start("n1");
         await().untilAsserted(() -> assertThat(node.status().problem()).startsWith("No voter's disk has"));
+    }
+
+    @Test
+    void aTakeoverListsNoFolderInWhichMarksAreDeleted() {
+        cluster = new TestCluster(root.resolve("new"), 1);
+        try (TestCluster old = new TestCluster(root.resolve("old"), 1, cluster.time).startAll()) {
+            old.write("n1", "row");
+            old.awaitMarkOf("n1");
+            old.node("n1").backup(root.resolve("backup"));
+            cluster.marks.stored.putAll(old.marks.stored);
+        }
+        RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+        cluster.startAll().write("n1", "later");
+        cluster.marks.beforeList = prefix -> checkState(Stream.of("pledges/", "notes/", "closings/")
+                .noneMatch(folder -> folder.startsWith(prefix) || prefix.startsWith(folder)));
+
+        cluster.node("n1").takeOver(false);
+
+        assertThat(cluster.marks.list("replaced/")).hasSize(1);
     }
 
     @Test
