@@ -43,6 +43,8 @@ def test_history_before_the_window_is_reached_by_range(appender: WaybillTable, r
     assert list(table.kept_snapshots(kept[1].snapshot_id)) == [kept[1], kept[0]]
     assert sorted(table.scan(snapshot_id=kept[1].snapshot_id).to_arrow()["id"].to_pylist()) == [0, 1]
     assert table.snapshot_as_of_timestamp(table.history()[1].timestamp_ms) == kept[1]
+    assert [table.snapshot_by_id(each.snapshot_id) for each in kept] == kept
+    assert [len(table.scan(snapshot_id=each.snapshot_id).to_arrow()) for each in kept] == [1, 2, 3, 4, 5]
     assert table.snapshot_by_id(7) is None
     assert table.snapshot_by_id(other.current_snapshot().snapshot_id) is None
 

@@ -153,7 +153,8 @@ class WaybillTable(Table):
         ]
 
     def snapshot_by_id(self, snapshot_id: int) -> Snapshot | None:
-        return super().snapshot_by_id(snapshot_id) or self._hidden({"snapshot": str(snapshot_id)})
+        shown = super().snapshot_by_id(snapshot_id)
+        return shown if shown and not _is_placeholder(shown) else self._hidden({"snapshot": str(snapshot_id)})
 
     def snapshot_as_of_timestamp(self, timestamp_ms: int, inclusive: bool = True) -> Snapshot | None:
         log = self.metadata.snapshot_log
@@ -164,10 +165,12 @@ class WaybillTable(Table):
     def scan(self, *arguments: Any, **options: Any) -> DataScan:
         scan = super().scan(*arguments, **options)
         shown = scan.table_metadata
-        if scan.snapshot_id is not None and shown.snapshot_by_id(scan.snapshot_id) is None:
+        listed = None if scan.snapshot_id is None else shown.snapshot_by_id(scan.snapshot_id)
+        if scan.snapshot_id is not None and (listed is None or _is_placeholder(listed)):
             hidden = self._hidden({"snapshot": str(scan.snapshot_id)})
             if hidden is not None:
-                scan.table_metadata = shown.model_copy(update={"snapshots": [hidden, *shown.snapshots]})
+                others = (each for each in shown.snapshots if each is not listed)
+                scan.table_metadata = shown.model_copy(update={"snapshots": [hidden, *others]})
         return scan
 
     def _hidden(self, start: Mapping[str, str]) -> Snapshot | None:

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.protocol.Placeholders;
 import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.List;
@@ -233,8 +234,8 @@ class RetentionTest extends OnOneTable {
                   {"waybill.history.window": "3", "waybill.history.window-ms": "0"}}]}""");
 
         assertThat(TestCatalog.metadata(remedy).snapshots())
-                .as("three and the placeholder")
-                .hasSize(4);
+                .filteredOn(it -> !Placeholders.include(it))
+                .hasSize(3);
         table.refresh();
         land(Prepared.append(table, Lake.file(table)));
         assertThat(TestCatalog.json(get(Operation.LOAD_CHANGES, Map.of("newest", "1")))

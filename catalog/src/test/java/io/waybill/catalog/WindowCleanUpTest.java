@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Placeholders;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,7 @@ class WindowCleanUpTest extends OnOneTable {
 
         var _ = catchThrowable(() -> stock.expireSnapshots().retainLast(9).commit());
 
-        assertThat(stock.snapshot(table.currentSnapshot().snapshotId())).isNull();
+        assertThat(stock.snapshot(table.currentSnapshot().snapshotId())).matches(Placeholders::include);
         assertThat(catalog.files).containsAll(files);
     }
 

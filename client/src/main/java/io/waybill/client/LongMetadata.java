@@ -3,6 +3,7 @@ package io.waybill.client;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Placeholders;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.AbstractMap;
@@ -84,9 +85,8 @@ final class LongMetadata {
 
     /**
      * The content of the file by which an engine ships the table to its workers, who need no history. A clean-up that
-     * went by it would delete the files of all other snapshots, and an incremental scan would miss their rows. So it lists
-     * one more, and each one's parent, with a manifest list that does not exist. Whoever walks through its snapshots or
-     * through a branch's ancestors fails with that name.
+     * went by it would delete the files of all other snapshots, and an incremental scan would miss their rows. So it has
+     * {@link Placeholders}, whose manifest list does not exist. Whoever needs its history fails with that name.
      *
      * @param bare with only the snapshots that refs point to
      */
@@ -94,20 +94,16 @@ final class LongMetadata {
         ObjectNode json = tree(TableMetadataParser.toJson(bare));
         json.withObjectProperty("properties").put(TableProperties.GC_ENABLED, "false");
         Set<Long> named = bare.snapshots().stream().map(Snapshot::snapshotId).collect(Collectors.toSet());
-        Stream<Long> unused = Stream.iterate(0L, id -> id + 1)
-                .filter(id -> !named.contains(id))
-                .limit(1);
-        String missing = MetadataFiles.pathIn(bare, "this-copy-lacks-history-load-the-table-from-its-catalog");
-        Stream.concat(unused, bare.snapshots().stream().map(Snapshot::parentId))
-                .filter(id -> id != null && !named.contains(id))
-                .distinct()
-                .forEach(id -> json.withArrayProperty(History.SNAPSHOTS)
-                        .insertObject(0)
-                        .put("snapshot-id", id)
-                        .put("timestamp-ms", 0)
-                        .put("manifest-list", missing)
-                        .putObject("summary")
-                        .put("operation", "append"));
+        // A parent gets its child's time, since its own would cost a request.
+        Map<Long, Placeholders.Hidden> parents = new LinkedHashMap<>();
+        for (Snapshot child : bare.snapshots()) {
+            Long id = child.parentId();
+            if (id != null && !named.contains(id)) {
+                parents.put(id, new Placeholders.Hidden(id, 0, child.timestampMillis()));
+            }
+        }
+        json.withArrayProperty(History.SNAPSHOTS)
+                .addAll(Placeholders.of(parents.values(), bare, MetadataFiles.pathIn(bare, Placeholders.LIST_IN_COPY)));
         return TableMetadataParser.fromJson(json.toString());
     }
 

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class WindowedTablesTest {
     private static final String ROWS = "SELECT id FROM waybill.window.t";
 
-    /** Leaves out the snapshot that stands for the hidden ones. */
+    /** Leaves out the snapshots that stand for the hidden ones. */
     private static final String REAL = " WHERE element_at(summary, 'waybill.history.placeholder') IS NULL";
 
     @Test
@@ -45,7 +45,9 @@ class WindowedTablesTest {
             stock.run(resume);
             stock.run("DRAIN");
             IntStream.range(1, 6).forEach(id -> stock.run("INSERT INTO window.t VALUES (%d)".formatted(id)));
-            assertThat(trino.run("SELECT * FROM waybill.window.\"t$history\" WHERE is_current_ancestor"))
+            assertThat(trino.run(
+                            "SELECT snapshot_id FROM waybill.window.\"t$history\" JOIN waybill.window.\"t$snapshots\""
+                                    + " USING (snapshot_id)" + REAL + " AND is_current_ancestor"))
                     .hasSize(3);
             stock.run("REFRESH TABLE window.t");
             String[] head = {"0", "1", "2", "3", "4", "5"};
@@ -62,8 +64,10 @@ class WindowedTablesTest {
             then.assertThatThrownBy(() -> drain(stock, resume)).hasMessageContaining("expired or removed");
             drain(ours, resume);
             then.assertThat(ours.run("SELECT id FROM window.behind")).containsExactlyInAnyOrder(head);
-            drain(stock, "STREAM window.t window.fresh " + dir.resolve("fresh"));
-            then.assertThat(ours.run("SELECT id FROM window.fresh")).containsExactlyInAnyOrder("3", "4", "5");
+            String fresh = "STREAM window.t window.fresh " + dir.resolve("fresh");
+            then.assertThatThrownBy(() -> drain(stock, fresh)).hasMessageContaining(".metadata.json");
+            then.assertThatThrownBy(() -> drain(ours, fresh)).hasMessageContaining("expired or removed");
+            then.assertThat(ours.run("SELECT id FROM window.fresh")).isEmpty();
             drain(ours, "STREAM window.t window.all " + dir.resolve("all"));
             then.assertThat(ours.run("SELECT id FROM window.all")).containsExactlyInAnyOrder(head);
 

@@ -87,7 +87,7 @@ class PagedHistoryTest extends OnACluster {
     @Test
     void timeTravelAndWalksFetchTheirOwnRange() {
         WaybillTable table = catalog.table(name);
-        assertThat(observed.snapshots()).as("five and the placeholder").hasSize(6);
+        assertThat(observed.snapshots()).as("five and three placeholders").hasSize(8);
 
         assertThat(table.newScan().useSnapshot(30).planFiles()).hasSize(1);
         assertThat(table.snapshotAsOf(START_MILLIS + 300_500).snapshotId()).isEqualTo(300);
@@ -201,8 +201,8 @@ class PagedHistoryTest extends OnACluster {
         created.newAppend().commit();
         long shown = created.currentSnapshot().snapshotId();
         assertThat(stock.loadTable(TableIdentifier.of(name.namespace(), "new")).snapshots())
-                .as("one and the placeholder")
-                .hasSize(2);
+                .as("one and three placeholders")
+                .hasSize(4);
 
         Transaction transaction = created.newTransaction();
         transaction.newAppend().commit();

@@ -26,6 +26,7 @@ final class Excerpt {
 
     private final long version;
     private final Window window;
+    private final HiddenParents hiddenParents;
 
     /** Each list's entries from the window's start on. */
     private final Map<ListKind, HistoryList> recent = new EnumMap<>(ListKind.class);
@@ -82,6 +83,8 @@ final class Excerpt {
         recent.put(ListKind.SNAPSHOTS, snapshots);
         older.put(ListKind.SNAPSHOTS, named);
         shown.put(ListKind.SNAPSHOTS, snapshots.after(named.entries));
+        hiddenParents = (source.known == null ? HiddenParents.NONE : source.known.hiddenParents)
+                .next(source, snapshots, named.entries, isHidden);
 
         // A log with a hole would send time travel to the wrong snapshot, so it starts after the last that is hidden.
         HistoryList log = source.from(ListKind.SNAPSHOT_LOG, window.first()).inMemory();
@@ -108,6 +111,10 @@ final class Excerpt {
         return window;
     }
 
+    HiddenParents hiddenParents() {
+        return hiddenParents;
+    }
+
     boolean isOf(Head head) {
         return version == head.version() && window.equals(head.window());
     }
@@ -122,7 +129,8 @@ final class Excerpt {
     }
 
     long weight() {
-        return shown.values().stream().mapToLong(HistoryList::weight).sum();
+        return hiddenParents.weight()
+                + shown.values().stream().mapToLong(HistoryList::weight).sum();
     }
 
     private static Older olderSnapshots(Source source, Set<Long> ids) {

@@ -17,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -269,10 +270,9 @@ public final class HistoryList {
         Stream.concat(tail.stream(), unread == null ? Stream.empty() : unread.named().stream())
                 .filter(wanted)
                 .forEach(found::add);
-        Consumer<List<Chunk>> search = some -> some.reversed().stream()
-                .takeWhile(_ -> found.size() < snapshotIds.size())
-                .filter(chunk -> Arrays.stream(chunk.snapshotIds()).anyMatch(snapshotIds::contains))
-                .forEach(chunk -> chunk.entries().stream().filter(wanted).forEach(found::add));
+        Consumer<List<Chunk>> search = some -> newestWith(snapshotIds, some, () -> found.size() >= snapshotIds.size())
+                .filter(wanted)
+                .forEach(found::add);
         search.accept(chunks);
         if (unread != null && unread.isRead()) {
             search.accept(unread.chunks());
@@ -282,6 +282,34 @@ public final class HistoryList {
             missing.stream().map(unread::name).forEach(found::add);
         }
         return EMPTY.plus(List.copyOf(found));
+    }
+
+    /** The entries of those among some snapshots that are in this list, which a version has. */
+    List<Entry> lookUp(Set<Long> snapshotIds, long version) {
+        Set<Long> missing = new HashSet<>(snapshotIds);
+        List<Entry> found = new ArrayList<>();
+        Consumer<Entry> take = entry -> {
+            if (missing.remove(entry.snapshotId())) {
+                found.add(entry);
+            }
+        };
+        tail.forEach(take);
+        boolean isInMemory = isInMemory();
+        for (List<Chunk> some : List.of(chunks, unread == null ? List.<Chunk>of() : unread.chunksInMemory())) {
+            newestWith(snapshotIds, some, missing::isEmpty).forEach(take);
+        }
+        if (unread != null && !isInMemory) {
+            found.addAll(unread.lookUpStored(missing, version));
+        }
+        return found;
+    }
+
+    /** The entries of the chunks that have any of some snapshots, from the newest chunk on. */
+    private static Stream<Entry> newestWith(Set<Long> snapshotIds, List<Chunk> chunks, BooleanSupplier isDone) {
+        return chunks.reversed().stream()
+                .takeWhile(_ -> !isDone.getAsBoolean())
+                .filter(chunk -> Arrays.stream(chunk.snapshotIds()).anyMatch(snapshotIds::contains))
+                .flatMap(chunk -> chunk.entries().stream());
     }
 
     /** Adds the array's elements, without its brackets. */

@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.waybill.protocol.Placeholders;
 import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.Reservation;
@@ -13,6 +14,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a table as Iceberg's JSON by joining pieces, so that history is neither rendered nor copied again. */
 public final class MetadataJson {
@@ -35,13 +37,15 @@ public final class MetadataJson {
 
     /** As stock clients and metadata files have it: whole, or its window. */
     public static List<Segment> standard(TableState table) {
-        return table.head().window() == null ? whole(table) : renderStandard(table, table.shown());
+        return table.head().window() == null
+                ? whole(table)
+                : renderStandard(table, table.shown(), table.hiddenParents());
     }
 
     /** The same with only the snapshots that refs point to. */
     public static List<Segment> refsOnly(TableState table) {
         Function<ListKind, HistoryList> shown = table.shown();
-        return renderStandard(table, kind -> kind == ListKind.SNAPSHOTS ? named(table) : shown.apply(kind));
+        return renderStandard(table, kind -> kind == ListKind.SNAPSHOTS ? named(table) : shown.apply(kind), List.of());
     }
 
     /** With a {@linkplain Definition#briefFields brief} definition, and no lists but the snapshots from an ordinal on. */
@@ -113,10 +117,15 @@ public final class MetadataJson {
         return quoted.append('"').toString();
     }
 
-    private static List<Segment> renderStandard(TableState table, Function<ListKind, HistoryList> lists) {
+    private static List<Segment> renderStandard(
+            TableState table, Function<ListKind, HistoryList> lists, List<Placeholders.Hidden> parents) {
         return table.head().window() == null
                 ? render(table, lists)
-                : render(table, table.definition().windowFields(), lists, PlaceholderSnapshot.isShownIn(table));
+                : render(
+                        table,
+                        table.definition().windowFields(),
+                        lists,
+                        PlaceholderSnapshot.isShownIn(table) ? PlaceholderSnapshot.json(table, parents) : null);
     }
 
     private static HistoryList named(TableState table) {
@@ -129,7 +138,7 @@ public final class MetadataJson {
 
     private static List<Segment> render(
             TableState table, List<Segment> definition, Function<ListKind, HistoryList> lists) {
-        return render(table, definition, lists, false);
+        return render(table, definition, lists, null);
     }
 
     /** The small fields come first, so that a reader who wants only those can stop early. */
@@ -137,8 +146,8 @@ public final class MetadataJson {
             TableState table,
             List<Segment> definition,
             Function<ListKind, HistoryList> lists,
-            boolean withPlaceholder) {
-        Map<String, SnapshotRef> refs = withPlaceholder ? PlaceholderSnapshot.withTag(table.refs()) : table.refs();
+            @Nullable String placeholders) {
+        Map<String, SnapshotRef> refs = placeholders != null ? PlaceholderSnapshot.withTag(table.refs()) : table.refs();
         List<Segment> out = new ArrayList<>(32);
         long forRefs = 0;
         for (String name : refs.keySet()) {
@@ -153,8 +162,8 @@ public final class MetadataJson {
         for (ListKind kind : ListKind.values()) {
             out.add(LIST_STARTS.get(kind.ordinal()));
             HistoryList list = lists.apply(kind);
-            if (withPlaceholder && kind == ListKind.SNAPSHOTS) {
-                out.add(Segment.plain(PlaceholderSnapshot.json(table) + (list.size() == 0 ? "" : ",")));
+            if (placeholders != null && kind == ListKind.SNAPSHOTS) {
+                out.add(Segment.plain(placeholders + (list.size() == 0 ? "" : ",")));
             }
             list.renderTo(out);
         }

@@ -1,44 +1,44 @@
 package io.waybill.tables.state;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.collect.Iterables;
+import io.waybill.protocol.Placeholders;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.memory.Reservation;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
 
 /**
- * The snapshot that stands for all that a {@link Window} hides, in standard replies and metadata files. It is never stored.
+ * The {@link Placeholders} for all that a {@link Window} hides, in standard replies and metadata files.
  *
  * <p>A clean-up learns which files to keep by reading every snapshot's manifest list, and some do so whatever
- * {@code gc.enabled} says. This one's list cannot be read, so they fail before they delete anything. As its list it names the
+ * {@code gc.enabled} says. These lists cannot be read, so they fail before they delete anything. As its list each names the
  * version's metadata file, since a load must not name a file that is missing.
  */
 public final class PlaceholderSnapshot {
-    /** "Waybill" in ASCII. */
-    public static final long ID = 0x57_61_79_62_69_6C_6CL;
+    /** The heap that one takes while it is rendered, besides copies of the file's name. */
+    private static final long BYTES_EACH = 2000;
 
     private static final String TAG = "waybill-hidden-history";
 
     /** It keeps an expiry from removing the snapshot. Also, Iceberg before 1.10 skips unreadable lists if there is one ref. */
-    private static final SnapshotRef REF =
-            SnapshotRef.tagBuilder(ID).maxRefAgeMs(Long.MAX_VALUE).build();
+    private static final SnapshotRef REF = SnapshotRef.tagBuilder(Placeholders.MARKER)
+            .maxRefAgeMs(Long.MAX_VALUE)
+            .build();
 
     private PlaceholderSnapshot() {}
 
     /** Takes it and its tag out of a table's metadata. */
     public static void removeFrom(JsonNode metadata) {
-        for (String field : List.of("snapshots", "refs")) {
-            Iterables.removeIf(
-                    metadata.path(field), it -> it.path("snapshot-id").asLong() == ID);
-        }
+        Placeholders.removeFrom(metadata);
     }
 
     static void requireOtherId(long snapshotId) {
-        if (snapshotId == ID) {
-            throw Refusal.badRequest("The snapshot id " + ID + " is reserved");
+        if (Placeholders.isReserved(snapshotId)) {
+            throw Refusal.badRequest("The snapshot id " + snapshotId + " is reserved");
         }
     }
 
@@ -54,13 +54,12 @@ public final class PlaceholderSnapshot {
         return shown;
     }
 
-    /** It has every field that some reader requires, and is older than any snapshot by each measure. */
-    static String json(TableState table) {
-        return "{\"snapshot-id\":" + ID + (table.definition().formatVersion() >= 2 ? ",\"sequence-number\":0" : "")
-                + ",\"timestamp-ms\":0,\"schema-id\":"
-                + table.definition().metadata().currentSchemaId()
-                + ",\"summary\":{\"operation\":\"replace\",\"waybill.history.placeholder\":"
-                + "\"Stands for the snapshots that the window hides, and cannot be read\"},\"manifest-list\":"
-                + MetadataJson.quote(Objects.requireNonNull(table.head().file())) + "}";
+    /** As the elements of a JSON array. */
+    static String json(TableState table, List<Placeholders.Hidden> parents) {
+        String file = Objects.requireNonNull(table.head().file());
+        Reservation.take(parents.size() * (BYTES_EACH + 4L * file.length()));
+        return Placeholders.of(parents, table.definition().metadata(), file).stream()
+                .map(JsonNode::toString)
+                .collect(Collectors.joining(","));
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.Placeholders;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -75,9 +76,15 @@ public record TableState(
     /** The lists as its metadata file has them. */
     Function<ListKind, HistoryList> shown() {
         Window window = head.window();
-        if (window == null) {
-            return this::list;
-        }
+        return window == null ? this::list : excerptOf(window).over(this::list);
+    }
+
+    /** The snapshots that its window hides, and whose children it shows. */
+    List<Placeholders.Hidden> hiddenParents() {
+        return excerptOf(requireNonNull(head.window())).hiddenParents().list();
+    }
+
+    private Excerpt excerptOf(Window window) {
         Excerpt own = excerpt.get();
         if (own == null || !own.isOf(head)) {
             Excerpt.Source source = new Excerpt.Source(head.version(), head.gappedAt(), this::list, namedIds(), own);
@@ -87,7 +94,7 @@ public record TableState(
                     source.from(ListKind.SNAPSHOTS, window.first()).inMemory());
             excerpt.set(own);
         }
-        return own.over(this::list);
+        return own;
     }
 
     /** Whether it holds much history in memory that its window has no use for. */

@@ -7,6 +7,8 @@ import io.waybill.ledger.Rows;
 import io.waybill.tables.files.CriticalSection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
@@ -89,6 +91,28 @@ final class UnreadHistory {
         }
         named.put(snapshotId, entry);
         return entry;
+    }
+
+    /** All of it once it has been read, and until then what it holds before the rows. */
+    List<Chunk> chunksInMemory() {
+        return Objects.requireNonNullElse(chunks, front);
+    }
+
+    /** The entries of those among some snapshots that a version has in its rows. */
+    List<Entry> lookUpStored(Set<Long> snapshotIds, long version) {
+        Lineage table = new Lineage(tableId, new Overlay(ledger.rows(), List.of()));
+        List<Entry> found = snapshotIds.stream()
+                .map(table::entry)
+                .filter(Objects::nonNull)
+                .filter(entry -> entry.ordinal() >= firstStored && entry.ordinal() < end())
+                .toList();
+        if (found.size() == snapshotIds.size() || isIntactFrom(ledger.rows(), firstStored, version)) {
+            return found;
+        }
+        return recount().stream()
+                .flatMap(chunk -> chunk.entries().stream())
+                .filter(entry -> snapshotIds.contains(entry.snapshotId()))
+                .toList();
     }
 
     /** How many of its entries are in the rows alone. */

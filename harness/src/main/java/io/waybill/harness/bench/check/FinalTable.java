@@ -4,7 +4,7 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
 import io.waybill.harness.bench.client.LiveFiles;
 import io.waybill.harness.bench.workload.Layout;
-import io.waybill.tables.state.PlaceholderSnapshot;
+import io.waybill.protocol.Placeholders;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -49,10 +49,13 @@ record FinalTable(
                 .flatMap(paths -> paths);
         return new FinalTable(
                 Stream.iterate(table.currentSnapshot(), Objects::nonNull, snapshot -> parent(table, snapshot))
+                        .takeWhile(snapshot -> !Placeholders.include(snapshot))
                         .limit(table.snapshots().size())
                         .map(snapshot -> new Link(snapshot.snapshotId(), snapshot.sequenceNumber()))
                         .toList(),
-                table.snapshots().size() - (table.snapshot(PlaceholderSnapshot.ID) == null ? 0 : 1),
+                (int) table.snapshots().stream()
+                        .filter(snapshot -> !Placeholders.include(snapshot))
+                        .count(),
                 table.lastSequenceNumber(),
                 live.stream().map(Layout::fileOf).collect(ImmutableMultiset.toImmutableMultiset()),
                 table.schema().columns().stream().map(NestedField::name).collect(Collectors.toSet()),

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -102,18 +105,39 @@ public final class HiddenHistory {
         }
     }
 
-    /** Whether the writer was shown the oldest snapshot that no ref names, or removes it. */
+    /**
+     * Whether the writer was shown the oldest snapshot that no ref names, or removes it. A placeholder gives away the id of
+     * a shown snapshot's parent, so the same must hold for the oldest that is no such parent.
+     */
     private boolean knowsOldestSnapshot(Draft draft) {
         Window window = draft.base().window();
-        return window == null
-                || draft.list(ListKind.SNAPSHOTS)
-                        .streamFrom(0)
-                        .filter(entry -> !isNamed(draft, entry.snapshotId()))
-                        .limit(1)
-                        .allMatch(oldest -> oldest.ordinal() >= window.first()
-                                || updates.stream()
-                                        .anyMatch(it -> it instanceof MetadataUpdate.RemoveSnapshots remove
-                                                && remove.snapshotIds().contains(oldest.snapshotId())));
+        if (window == null) {
+            return true;
+        }
+        return knowsOldestBut(Set.of(), draft, window) && knowsOldestBut(parentsOfShown(draft, window), draft, window);
+    }
+
+    private boolean knowsOldestBut(Set<Long> ignored, Draft draft, Window window) {
+        return draft.list(ListKind.SNAPSHOTS)
+                .streamFrom(0)
+                .filter(entry -> !isNamed(draft, entry.snapshotId()) && !ignored.contains(entry.snapshotId()))
+                .limit(1)
+                .allMatch(oldest -> oldest.ordinal() >= window.first()
+                        || updates.stream()
+                                .anyMatch(it -> it instanceof MetadataUpdate.RemoveSnapshots remove
+                                        && remove.snapshotIds().contains(oldest.snapshotId())));
+    }
+
+    private static Set<Long> parentsOfShown(Draft draft, Window window) {
+        return Stream.concat(
+                        draft.list(ListKind.SNAPSHOTS)
+                                .streamFrom(window.first())
+                                .map(SnapshotInfo::of),
+                        draft.refs().values().stream()
+                                .flatMap(
+                                        ref -> Stream.ofNullable(draft.lineage().snapshot(ref.snapshotId()))))
+                .flatMap(snapshot -> Stream.ofNullable(snapshot.parentId()))
+                .collect(Collectors.toSet());
     }
 
     /** An orphan-file removal that ignores {@code gc.enabled} deletes the files of snapshots that it cannot see. */
