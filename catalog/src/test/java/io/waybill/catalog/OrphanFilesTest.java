@@ -28,18 +28,40 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The collector deletes the files that writers have left in a managed table, and that no commit has named or is likely to. */
+/** Where a managed table's owner has set their age, the collector deletes files that no commit has named or is likely to. */
 class OrphanFilesTest {
+    private static final String A_WEEK = Long.toString(Duration.ofDays(7).toMillis());
+
     /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
     private final TestCatalog catalog = new TestCatalog(Duration.ofDays(-100));
 
     private final Map<String, String> properties =
-            Map.of(Managed.PROPERTY, "true", "write.data.path", catalog.warehouse + "/data");
+            Map.of(Managed.PROPERTY, "true", Orphans.AGE, A_WEEK, "write.data.path", catalog.warehouse + "/data");
     private final Map<String, Long> writtenAtMillis = new HashMap<>();
     private final Catalog node = nodeThatLists(catalog.ledger);
 
     @Test
-    void aFileThatNoCommitNamesGoesOnceItIsSevenDaysOld() {
+    void byDefaultAnotherCatalogsFileStaysThoughItIsLaidOutLikeTheTablesOwn() {
+        Table table = enrol(catalog.create("t", Map.of(Managed.PROPERTY, "true")));
+        String theirs = write(table.location() + "/data/part=1/f.parquet");
+        sweepAfter(Duration.ofDays(60));
+
+        assertThat(catalog.files).contains(theirs);
+    }
+
+    @Test
+    void byDefaultAJobMayCommitAfterWeeks() {
+        Table table = enrol();
+        table.updateProperties().remove(Orphans.AGE).commit();
+        DataFile pending = catalog.newFile(0);
+        sweepAfter(Duration.ofDays(60));
+        table.newAppend().appendFile(pending).commit();
+
+        assertThat(catalog.files).contains(pending.location());
+    }
+
+    @Test
+    void aFileThatNoCommitNamesGoesOnceItHasTheAge() {
         enrol();
         String orphan = catalog.touch();
         sweepAfter(Duration.ofDays(6));
@@ -103,7 +125,7 @@ class OrphanFilesTest {
 
     @Test
     void aFileBesideTheDataAndMetadataDirectoriesStays() {
-        Table table = enrol(catalog.create("t", Map.of(Managed.PROPERTY, "true")));
+        Table table = enrol(catalog.create("t", Map.of(Managed.PROPERTY, "true", Orphans.AGE, A_WEEK)));
         String kept = write(table.location() + "/exports/f.parquet");
         String orphan = write(table.location() + "/data/f.parquet");
         sweepAfter(Duration.ofDays(8));
@@ -115,7 +137,7 @@ class OrphanFilesTest {
     @ValueSource(strings = {"write.data.path", "write.metadata.path"})
     void anotherCatalogsFileStaysInAWritePathOutsideTheLocation(String property) {
         String common = catalog.warehouse + "/common";
-        catalog.create("t", Map.of(Managed.PROPERTY, "true", property, common));
+        catalog.create("t", Map.of(Managed.PROPERTY, "true", Orphans.AGE, A_WEEK, property, common));
         sweepAfter(Duration.ZERO);
         String theirs = write(common + "/0101/0110/1001/10110010/sales/orders/f.parquet");
         write(catalog.warehouse + "/sales/orders/metadata/v2.metadata.json");
@@ -126,7 +148,7 @@ class OrphanFilesTest {
 
     @Test
     void aCopyOfMetadataThatAClientMadeForItsWorkersGoes() {
-        Table table = catalog.create("t", Map.of(Managed.PROPERTY, "true"));
+        Table table = catalog.create("t", Map.of(Managed.PROPERTY, "true", Orphans.AGE, A_WEEK));
         sweepAfter(Duration.ZERO);
         String copy = write(table.location() + "/metadata/copy-" + catalog.newKey() + ".metadata.json.gz");
         sweepAfter(Duration.ofDays(8));
@@ -156,10 +178,9 @@ class OrphanFilesTest {
         assertThat(catalog.files).contains(ofALostCommit).doesNotContain(orphan);
     }
 
-    /** A limit: nothing tells another catalog's file at such a path from one that a failed job of this table left. */
     @ParameterizedTest
     @ValueSource(strings = {"", "part=1/", "0101/0110/1001/10110010/part=a%2Fb/", "0101/0110/1001/10110010-"})
-    void aFileThatIsLaidOutLikeTheTablesOwnGoesWhoeverWroteIt(String layout) {
+    void aFailedJobsFileGoesInEachOfIcebergsLayouts(String layout) {
         String file = write(enrol().location() + "/" + layout + "f.parquet");
         sweepAfter(Duration.ofDays(8));
 

@@ -134,7 +134,10 @@ public final class TableCommands {
     void garbage(
             @Mixin Remote remote,
             @Parameters(paramLabel = TABLE) String table,
-            @Option(names = "--orphans", description = "Also list storage, for files that no commit has named.")
+            @Option(
+                            names = "--orphans",
+                            description =
+                                    "Also list the files that no commit has named, if the table has an orphan age.")
                     boolean orphans) {
         JsonNode report = remote.client().get(Names.tablePath(table) + "/collection?orphans=" + orphans);
         List<String> lines = new ArrayList<>();

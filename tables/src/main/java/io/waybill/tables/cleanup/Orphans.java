@@ -42,9 +42,13 @@ import org.jspecify.annotations.Nullable;
  * would either see that snapshot or have found it due, so no reader, backup or restore point needs the file.
  */
 public final class Orphans {
+    /**
+     * Turns the search on, which frees the files of failed jobs. It is off by default, since no listing shows whose a file is, or
+     * that its job has given up. Set it where only this table uses its directories, to more than the longest job takes. See
+     * journal/orphan-files.md.
+     */
     public static final String AGE = "waybill.managed.orphan-age-ms";
 
-    private static final long USUAL_AGE_MILLIS = Duration.ofDays(7).toMillis();
     private static final long LEAST_AGE_MILLIS = Duration.ofDays(1).toMillis();
     private static final long FOR_EVER_MILLIS = Duration.ofDays(365_000).toMillis();
 
@@ -91,7 +95,7 @@ public final class Orphans {
 
     /** A registered table may bring any text. What is not a valid age keeps every file. */
     public static long ageOf(@Nullable String property) {
-        Long stated = property == null ? Long.valueOf(USUAL_AGE_MILLIS) : Longs.tryParse(property.trim());
+        Long stated = property == null ? null : Longs.tryParse(property.trim());
         return stated == null || stated < LEAST_AGE_MILLIS ? FOR_EVER_MILLIS : Math.min(stated, FOR_EVER_MILLIS);
     }
 
