@@ -61,7 +61,7 @@ def test_plain_pyiceberg_is_strict_until_the_table_allows_rebase(cluster: Cluste
     with pytest.raises(CommitFailedException):
         stale.append(rows(2))
 
-    rebasing = {"waybill.rebase.enabled": "true", "waybill.rebase.no-merges": "true"}
+    rebasing = {"waybill.rebase.no-merges": "true", "waybill.rebase.no-overwrites": "true"}
     table.transaction().set_properties(rebasing).commit_transaction()
     stale.append(rows(3))
     assert ids(table) == [1, 3]
@@ -78,7 +78,7 @@ def test_appends_from_one_stale_base_all_land(cluster: Cluster, name: str) -> No
 
 def test_an_upsert_that_only_inserts_is_never_rebased(cluster: Cluster, name: str) -> None:
     catalog = ours(*cluster.uris)
-    rebasing = {"waybill.rebase.enabled": "true", "waybill.rebase.no-merges": "true"}
+    rebasing = {"waybill.rebase.no-merges": "true", "waybill.rebase.no-overwrites": "true"}
     table = catalog.create_table(name, SCHEMA, properties=rebasing)
     table.append(rows(1))
     stale = catalog.load_table(name)

@@ -126,7 +126,7 @@ def test_a_filter_finds_each_partition_in_new_and_merged_manifests(
 def test_a_rebased_transaction_does_not_bring_its_old_numbers_back(cluster: Cluster, name: str) -> None:
     catalog = RestCatalog("freight", uri=cluster.uris[0])
     row = pa.table({"id": [1]})
-    rebasing = {"waybill.rebase.enabled": "true", "waybill.rebase.no-merges": "true"}
+    rebasing = {"waybill.rebase.no-merges": "true", "waybill.rebase.no-overwrites": "true"}
     table = catalog.create_table(name, row.schema, properties=rebasing)
     late = table.transaction()
     late.append(row)

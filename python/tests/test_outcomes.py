@@ -177,7 +177,11 @@ def test_a_login_at_any_node_goes_on_to_another(cluster: Cluster) -> None:
 @pytest.mark.parametrize("stock", [False, True])
 def test_a_commit_deletes_no_metadata_file_that_the_table_keeps(cluster: Cluster, name: str, stock: bool) -> None:
     catalog = load_catalog("plain", uri=cluster.uris[0]) if stock else ours(*cluster.uris)
-    switches = ("write.metadata.delete-after-commit.enabled", "waybill.rebase.enabled", "waybill.rebase.no-merges")
+    switches = (
+        "write.metadata.delete-after-commit.enabled",
+        "waybill.rebase.no-merges",
+        "waybill.rebase.no-overwrites",
+    )
     table = catalog.create_table(name, SCHEMA, properties=dict.fromkeys(switches, "true"))
     table.append(rows(1))
     recent = table.metadata_location

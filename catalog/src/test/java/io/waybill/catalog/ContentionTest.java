@@ -130,7 +130,13 @@ class ContentionTest {
 
     @Test
     void transactionsLandAmidAnotherNodesAppends() {
-        Map<String, String> rebasing = Map.of("waybill.rebase.enabled", "true", "waybill.rebase.no-merges", "true");
+        Map<String, String> rebasing = Map.of(
+                "waybill.rebase.enabled",
+                "true",
+                "waybill.rebase.no-merges",
+                "true",
+                "waybill.rebase.no-overwrites",
+                "true");
         catalog.create("a", rebasing);
         catalog.create("b", rebasing);
 

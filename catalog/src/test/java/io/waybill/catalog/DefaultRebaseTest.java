@@ -5,9 +5,9 @@ import static io.waybill.catalog.EngineStatement.COMPACTION_OF_DELETES;
 import static io.waybill.catalog.EngineStatement.FLINK_APPEND;
 import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_MERGE;
-import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_MERGE_ON_READ_DELETE;
 import static io.waybill.catalog.EngineStatement.SPARK_MERGE_THAT_ONLY_INSERTS;
+import static io.waybill.catalog.EngineStatement.SPARK_STREAMS_APPEND;
 import static io.waybill.catalog.EngineStatement.TRINO_UPDATE;
 import static io.waybill.catalog.ScannedFiles.SAME_THREAD;
 import static io.waybill.catalog.ScannedFiles.describe;
@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DefaultRebaseTest {
     private static final int SEEDS = Integer.getInteger("seeds", 2);
     private static final int STEPS = 160;
-    private static final List<EngineStatement> BLIND = List.of(SPARK_INSERT, FLINK_APPEND, FLINK_UPSERT);
+    private static final List<EngineStatement> BLIND = List.of(SPARK_STREAMS_APPEND, FLINK_APPEND, FLINK_UPSERT);
     private static final List<EngineStatement> ROW_LEVEL =
             List.of(SPARK_MERGE_THAT_ONLY_INSERTS, SPARK_COPY_ON_WRITE_MERGE, SPARK_MERGE_ON_READ_DELETE, TRINO_UPDATE);
 
@@ -92,7 +92,7 @@ class DefaultRebaseTest {
             } else {
                 EngineStatement drawn = EngineStatement.values()[random.nextInt(EngineStatement.values().length)];
                 pending.add(plan(
-                        random.nextInt(4) == 0 ? SPARK_INSERT : drawn,
+                        random.nextInt(4) == 0 ? SPARK_STREAMS_APPEND : drawn,
                         random.nextInt(4) == 0 ? "side" : "main",
                         format,
                         random));
@@ -102,12 +102,12 @@ class DefaultRebaseTest {
         for (EngineStatement statement : EngineStatement.values()) {
             deliver(plan(FLINK_UPSERT, "main", format, random));
             Pending overtaken = plan(statement, "main", format, random);
-            deliver(plan(SPARK_INSERT, "main", format, random));
+            deliver(plan(SPARK_STREAMS_APPEND, "main", format, random));
             deliver(overtaken);
         }
     }
 
-    /** It becomes an INSERT if the branch has no file for it to work on. */
+    /** It becomes an append if the branch has no file for it to work on. */
     private Pending plan(EngineStatement statement, String branch, int format, Random random) {
         List<FileScanTask> live = new ArrayList<>(tasks(table, branch).values());
         Collections.shuffle(live, random);
@@ -117,7 +117,8 @@ class DefaultRebaseTest {
                         statement != COMPACTION_OF_DELETES || !plan.earlier().isEmpty())
                 .findFirst()
                 .map(plan -> start(statement, plan))
-                .orElseGet(() -> start(SPARK_INSERT, Plan.of(catalog, format, branch, catalog.newFile(0), List.of())));
+                .orElseGet(() ->
+                        start(SPARK_STREAMS_APPEND, Plan.of(catalog, format, branch, catalog.newFile(0), List.of())));
     }
 
     private Pending start(EngineStatement statement, Plan plan) {

@@ -1,5 +1,7 @@
 package io.waybill.catalog;
 
+import static io.waybill.tables.commit.rebase.RebaseConsent.NO_MERGES;
+import static io.waybill.tables.commit.rebase.RebaseConsent.NO_OVERWRITES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,7 +73,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The collector deletes what only a managed table's expired snapshots reach, and nothing else. */
 class ManagedTablesTest {
     private static final TableIdentifier NAME = TableIdentifier.of(TestCatalog.NAMESPACE, "t");
-    private static final String NO_MERGES = "waybill.rebase.no-merges";
 
     /** It starts in the past, since Iceberg's library cannot commit to a table that is dated ahead of its clock. */
     private TestCatalog catalog = new TestCatalog(Duration.ofDays(-10));
@@ -706,7 +707,16 @@ class ManagedTablesTest {
     @ValueSource(ints = {1, 2, 3})
     void theListsAndManifestsThatARebaseReplacedGoAfterTheGraceAndALateResendIsStillAReplay(int format) {
         Table table = catalog.create(
-                "t", properties(Managed.PROPERTY, "true", NO_MERGES, "true", "format-version", "" + format));
+                "t",
+                properties(
+                        Managed.PROPERTY,
+                        "true",
+                        NO_MERGES,
+                        "true",
+                        NO_OVERWRITES,
+                        "true",
+                        "format-version",
+                        "" + format));
         table.newAppend().appendFile(catalog.newFile(0)).commit();
         Prepared late = Prepared.append(table, catalog.newFile(0))
                 .then(next ->
@@ -726,7 +736,7 @@ class ManagedTablesTest {
 
     @Test
     void aRebaseInATableThatIsNotManagedHandsTheCollectorNothing() {
-        Table table = catalog.create("t", properties(NO_MERGES, "true"));
+        Table table = catalog.create("t", properties(NO_MERGES, "true", NO_OVERWRITES, "true"));
         table.newAppend().appendFile(catalog.newFile(0)).commit();
         Prepared late = Prepared.append(table, catalog.newFile(0));
         catalog.append("t");

@@ -1,5 +1,7 @@
 package io.waybill.catalog;
 
+import static io.waybill.tables.commit.rebase.RebaseConsent.NO_MERGES;
+import static io.waybill.tables.commit.rebase.RebaseConsent.NO_OVERWRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,13 +27,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Commits of unusual shapes, each of which could lose rows or leave a table that cannot be read. */
 class OddCommitsTest {
     private static final String REBASE = "waybill.rebase.enabled";
-    private static final String NO_MERGES = "waybill.rebase.no-merges";
 
     private final TestCatalog catalog = new TestCatalog();
 
     @Test
     void aRebaseDoesNotOverwriteABranchThatWasCreatedMeanwhile() {
-        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true"));
+        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true", NO_OVERWRITES, "true"));
         catalog.append("t");
         JsonNode commit = build(table, transaction -> {
             transaction.newFastAppend().appendFile(catalog.newFile(0)).commit();
@@ -83,6 +84,8 @@ class OddCommitsTest {
                         REBASE,
                         "true",
                         NO_MERGES,
+                        "true",
+                        NO_OVERWRITES,
                         "true",
                         "commit.manifest.min-count-to-merge",
                         "2"));
@@ -177,7 +180,7 @@ class OddCommitsTest {
 
     @Test
     void aCommitWhoseBaseAnotherClientExpiredIsAConflict() {
-        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true"));
+        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true", NO_OVERWRITES, "true"));
         long base = catalog.append("t");
         JsonNode commit = build(table, this::append);
         catalog.append("t");
@@ -203,7 +206,7 @@ class OddCommitsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aCompactionIsRebasedAfterItsPartitionColumnWasWidenedOrDropped(boolean dropped) {
-        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true"));
+        Table table = catalog.create("t", Map.of(REBASE, "true", NO_MERGES, "true", NO_OVERWRITES, "true"));
         DataFile small = catalog.newFile(3);
         table.newAppend().appendFile(small).appendFile(catalog.newFile(4)).commit();
         JsonNode compaction = build(

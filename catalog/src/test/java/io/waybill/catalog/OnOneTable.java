@@ -147,6 +147,8 @@ abstract class OnOneTable {
                         "waybill.rebase.enabled",
                         "true",
                         "waybill.rebase.no-merges",
+                        "true",
+                        "waybill.rebase.no-overwrites",
                         "true"));
     }
 }

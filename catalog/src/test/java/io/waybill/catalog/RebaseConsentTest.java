@@ -2,13 +2,14 @@ package io.waybill.catalog;
 
 import static io.waybill.catalog.EngineStatement.FLINK_UPSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_COPY_ON_WRITE_UPDATE;
-import static io.waybill.catalog.EngineStatement.SPARK_INSERT;
 import static io.waybill.catalog.EngineStatement.SPARK_INSERT_OVERWRITE;
+import static io.waybill.catalog.EngineStatement.SPARK_STREAMS_APPEND;
 import static io.waybill.catalog.EngineStatement.TRINO_MERGE_THAT_ONLY_INSERTS;
 import static io.waybill.catalog.EngineStatement.TRINO_UPDATE;
 import static io.waybill.catalog.TestCatalog.text;
 import static io.waybill.tables.commit.rebase.RebaseConsent.ENABLED;
 import static io.waybill.tables.commit.rebase.RebaseConsent.NO_MERGES;
+import static io.waybill.tables.commit.rebase.RebaseConsent.NO_OVERWRITES;
 import static io.waybill.tables.commit.rebase.RebaseConsent.OVER_APPENDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,7 +59,7 @@ class RebaseConsentTest {
             set(ENABLED, enabled);
         }
         table.manageSnapshots().createBranch("side").commit();
-        Prepared overtaken = prepare(SPARK_INSERT);
+        Prepared overtaken = prepare(SPARK_STREAMS_APPEND);
         Prepared besideMain = prepare(SPARK_COPY_ON_WRITE_UPDATE, "side");
         catalog.append("t");
 
@@ -69,6 +70,7 @@ class RebaseConsentTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aPrincipalsOwnNoMergesOverridesTheTables(boolean own) {
+        set(NO_OVERWRITES, "true");
         set(NO_MERGES, "" + !own);
         set(NO_MERGES + ".oidc:ana", "" + own);
         Prepared anas = Prepared.append(table, catalog.newFile(0));
@@ -88,7 +90,7 @@ class RebaseConsentTest {
         set(OVER_APPENDS, "true");
         Prepared overwrite = prepare(SPARK_INSERT_OVERWRITE);
         catalog.append("t");
-        assertLands(prepare(SPARK_INSERT));
+        assertLands(prepare(SPARK_STREAMS_APPEND));
 
         assertLands(overwrite);
         assertThat(ScannedFiles.tasks(table, "main")).hasSize(3).doesNotContainKey(first.location());
@@ -223,7 +225,7 @@ class RebaseConsentTest {
                         2,
                         SnapshotInfo.of(sent),
                         list.stream().filter(Manifest::hasLiveFiles).toList()));
-        assertLands(prepare(SPARK_INSERT, "side"));
+        assertLands(prepare(SPARK_STREAMS_APPEND, "side"));
 
         assertLands(overwrite);
         assertThat(table.currentSnapshot().parentId()).isEqualTo(base);
@@ -243,13 +245,15 @@ class RebaseConsentTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             true  | TRINO_MERGE_THAT_ONLY_INSERTS | FLINK_UPSERT                  | no-merges
-            true  | TRINO_MERGE_THAT_ONLY_INSERTS | SPARK_INSERT                  | no-merges over-appends
+            true  | TRINO_MERGE_THAT_ONLY_INSERTS | SPARK_STREAMS_APPEND          | no-merges over-appends
             true  | TRINO_UPDATE                  | TRINO_MERGE_THAT_ONLY_INSERTS | delete update merge
-            true  | TRINO_UPDATE                  | SPARK_INSERT                  | delete update merge over-appends
+            true  | TRINO_UPDATE                  | SPARK_STREAMS_APPEND          | delete update merge over-appends
             true  | TRINO_UPDATE                  | FLINK_UPSERT                  | ''
             true  | SPARK_INSERT_OVERWRITE        | FLINK_APPEND                  | over-appends
             true  | SPARK_INSERT_OVERWRITE        | SPARK_MERGE_THAT_ONLY_INSERTS | ''
-            false | SPARK_INSERT                  | TRINO_UPDATE                  | enabled
+            false | SPARK_STREAMS_APPEND          | TRINO_UPDATE                  | enabled
+            true  | SPARK_INSERT                  | SPARK_INSERT                  | no-merges
+            true  | INSERT_BY_A_PROGRAM_IN_SPARKS_JVM | TRINO_UPDATE              | no-merges no-overwrites
             false | TRINO_MERGE_THAT_ONLY_INSERTS | TRINO_UPDATE                  | enabled no-merges
             false | SPARK_INSERT_OVERWRITE        | TRINO_UPDATE                  | ''
             """)
@@ -263,7 +267,7 @@ class RebaseConsentTest {
         List<MatchResult> advice = SETTING.matcher(text(refusal)).results().toList();
         assertThat(refusal.status()).isEqualTo(409);
         assertThat(advice)
-                .map(it -> it.group(1).replaceAll("waybill.rebase.|write.|.isolation-level", ""))
+                .map(it -> it.group(1).replaceAll("waybill.rebase.|^write.|.isolation-level", ""))
                 .isEqualTo(Splitter.on(' ').omitEmptyStrings().splitToList(expected));
         advice.forEach(it -> set(it.group(1), it.group(2)));
         assertThat(send(late).status()).isEqualTo(advice.isEmpty() ? 409 : 200);
@@ -272,7 +276,7 @@ class RebaseConsentTest {
     @Test
     void aConflictWithARollbackNamesNoSetting() {
         long kept = table.currentSnapshot().snapshotId();
-        assertLands(prepare(SPARK_INSERT));
+        assertLands(prepare(SPARK_STREAMS_APPEND));
         Prepared late = prepare(TRINO_MERGE_THAT_ONLY_INSERTS);
         table.manageSnapshots().rollbackTo(kept).commit();
 

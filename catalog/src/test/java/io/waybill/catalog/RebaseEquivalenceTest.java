@@ -85,6 +85,8 @@ class RebaseEquivalenceTest {
                 "" + formatVersion,
                 "waybill.rebase.no-merges",
                 "true",
+                "waybill.rebase.no-overwrites",
+                "true",
                 "waybill.rebase.enabled",
                 "true",
                 "commit.manifest-merge.enabled",

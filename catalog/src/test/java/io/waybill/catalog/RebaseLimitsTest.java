@@ -29,8 +29,8 @@ class RebaseLimitsTest extends OnOneTable {
             spark.app.id=1                                                | false | 409
             spark.app.id=1 spark.sql.streaming.epochId=3                  | false | 200
             engine-name=spark engine-version=4.1.0                        | false | 409
-            spark.app.id=1 engine-name=spark engine-version=4.1.0         | false | 200
-            spark.app.id=1 engine-name=spark engine-version=10.0          | false | 200
+            spark.app.id=1 engine-name=spark engine-version=4.1.0         | false | 409
+            spark.app.id=1 engine-name=spark engine-version=10.0          | false | 409
             engine-name=flink flink.job-id=1                              | false | 200
             kafka.connect.offsets.control.group={}                        | false | 200
             app=notebook                                                  | false | 409

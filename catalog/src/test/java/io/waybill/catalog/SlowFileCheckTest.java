@@ -26,8 +26,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowFileCheckTest {
     private final TestCatalog catalog = new TestCatalog();
     /** A strict commit that is built again might meet a conflict first. */
-    private final Table table =
-            catalog.create("t", Map.of("waybill.rebase.enabled", "true", "waybill.rebase.no-merges", "true"));
+    private final Table table = catalog.create(
+            "t",
+            Map.of(
+                    "waybill.rebase.enabled",
+                    "true",
+                    "waybill.rebase.no-merges",
+                    "true",
+                    "waybill.rebase.no-overwrites",
+                    "true"));
 
     private final DataFile slow = catalog.newFile(0);
     private final DataFile quick = catalog.newFile(0);

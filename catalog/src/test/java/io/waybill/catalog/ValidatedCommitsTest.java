@@ -439,9 +439,14 @@ class ValidatedCommitsTest {
         table = catalog.create(
                 "t",
                 Map.of(
-                        "format-version", Integer.toString(format),
-                        "waybill.rebase.enabled", "true",
-                        "waybill.rebase.no-merges", "true"));
+                        "format-version",
+                        Integer.toString(format),
+                        "waybill.rebase.enabled",
+                        "true",
+                        "waybill.rebase.no-merges",
+                        "true",
+                        "waybill.rebase.no-overwrites",
+                        "true"));
         old = append(0);
         fresh = catalog.newFile(0);
     }

@@ -33,6 +33,7 @@ final class Tables {
         Map<String, String> properties = new TreeMap<>();
         properties.put(RebaseConsent.ENABLED, "" + scheduler.chance(0.5));
         properties.put(RebaseConsent.NO_MERGES, "true");
+        properties.put(RebaseConsent.NO_OVERWRITES, "true");
         properties.put(Retention.ENABLED, "" + scheduler.chance(0.6));
         properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, scheduler.pick(List.of("50", "3600000")));
         properties.put(TableProperties.MANIFEST_MIN_MERGE_COUNT, scheduler.pick(List.of("2", "4", "100")));

@@ -47,6 +47,12 @@ class PythonTest {
                     .hasMessageContainingAll("CommitFailedException", "no-merges");
 
             python.run("catalog.update_namespace_properties('stale', updates={'waybill.rebase.no-merges': 'true'})");
+            // It also looks like this overwrite, which found no row to replace.
+            assertThatThrownBy(() -> python.run("stale.overwrite(row)"))
+                    .hasMessageContainingAll("CommitFailedException", "no-overwrites");
+
+            python.run(
+                    "catalog.update_namespace_properties('stale', updates={'waybill.rebase.no-overwrites': 'true'})");
             python.run("stale.append(row)");
 
             assertThat(python.value("print(catalog.load_table('stale.rows').scan().to_arrow().num_rows)"))

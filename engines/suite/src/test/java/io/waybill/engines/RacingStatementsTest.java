@@ -79,8 +79,8 @@ class RacingStatementsTest {
             3, merge-on-read, serializable, trino, trino merge,            spark merge,  409, 0123
             2, copy-on-write, serializable, trino, spark merge,            trino merge,  409, 0123
             3, merge-on-read, serializable, trino, spark merge,            trino merge,  409, 0123
-            2, copy-on-write, serializable, trino, spark insert-if-absent, trino merge,  200, 01233
-            3, copy-on-write, serializable, trino, spark insert,           trino delete, 200, 013
+            2, copy-on-write, serializable, trino, spark insert-if-absent, trino merge,  409, 01233
+            3, copy-on-write, serializable, trino, spark insert,           trino delete, 409, 013
             2, copy-on-write, serializable, trino, trino insert,           spark delete, 200, 013
             2, copy-on-write, serializable, spark, trino insert,           spark insert, 409, 01233
             2, copy-on-write, serializable, spark, flink upsert,           trino insert, 200, 0123

@@ -46,6 +46,7 @@ final class Freight {
             catalog.buildTable(table(name), SCHEMA)
                     .withProperty("waybill.rebase.enabled", Boolean.toString(name.equals(SCANS)))
                     .withProperty("waybill.rebase.no-merges", "true")
+                    .withProperty("waybill.rebase.no-overwrites", "true")
                     .withProperty("waybill.managed", "true")
                     .create();
         }

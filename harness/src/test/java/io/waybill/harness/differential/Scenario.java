@@ -88,6 +88,7 @@ final class Scenario implements Closeable {
                     .withProperty("format-version", Integer.toString(format))
                     .withProperty("waybill.rebase.enabled", Boolean.toString(rebases))
                     .withProperty("waybill.rebase.no-merges", "true")
+                    .withProperty("waybill.rebase.no-overwrites", "true")
                     .withProperty("commit.manifest.min-count-to-merge", "4")
                     .withProperty("commit.retry.min-wait-ms", "1")
                     .create();

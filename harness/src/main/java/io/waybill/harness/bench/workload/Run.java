@@ -128,6 +128,7 @@ public record Run(
         if (mode.strict() || !mode.defaults()) {
             properties.put("waybill.rebase.enabled", Boolean.toString(!mode.strict()));
             properties.put("waybill.rebase.no-merges", "true");
+            properties.put("waybill.rebase.no-overwrites", "true");
         }
         // Else the tables would inherit the catalog's retention, of which the check knows nothing.
         properties.put("waybill.expire.enabled", "false");

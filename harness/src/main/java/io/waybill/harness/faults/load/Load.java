@@ -197,6 +197,8 @@ public final class Load {
                 "1",
                 "waybill.rebase.no-merges",
                 "true",
+                "waybill.rebase.no-overwrites",
+                "true",
                 "waybill.rebase.enabled",
                 String.valueOf(name.contains(Recorder.REBASED)),
                 Recorder.COUNTER + 1,

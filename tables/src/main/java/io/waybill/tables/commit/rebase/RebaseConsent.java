@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +24,16 @@ public record RebaseConsent(
     public static final String ENABLED = "waybill.rebase.enabled";
 
     /**
-     * Lets appends pass each other though they do not show that they are blind. It is off by default, since two MERGEs of one
-     * new key would both land. Turn it on where none is run. See journal/rebase-by-default.md.
+     * Lets Spark's and Trino's INSERTs pass each other though they do not show that they are blind. It is off by default, since
+     * two MERGEs of one new key would both land. Turn it on where none is run. See journal/rebase-by-default.md.
      */
     public static final String NO_MERGES = "waybill.rebase.no-merges";
+
+    /**
+     * Extends {@link #NO_MERGES} to the appends of PyIceberg and any other writer. It is off by default, since two of their
+     * overwrites of a day without rows would both land. Turn it on where they run none. See journal/consent-to-rebase.md.
+     */
+    public static final String NO_OVERWRITES = "waybill.rebase.no-overwrites";
 
     /**
      * Lets a stock commit land as if it had come before the blind appends since its base. It is off by default, since a
@@ -46,9 +52,16 @@ public record RebaseConsent(
     /** What an owner can declare, so that more commits are rebased. */
     private enum Waiver {
         NO_MERGES,
+        NO_OVERWRITES,
         SNAPSHOT_ISOLATION,
         OVER_APPENDS
     }
+
+    /** The sets of waivers that each give some kind of commit more reach. */
+    private static final List<List<Waiver>> REMEDIES = List.of(
+            List.of(Waiver.NO_MERGES, Waiver.NO_OVERWRITES),
+            List.of(Waiver.SNAPSHOT_ISOLATION),
+            List.of(Waiver.OVER_APPENDS));
 
     /** Whether the catalog may do anything in place of the writer's retry. */
     public boolean isGiven(Definition table) {
@@ -70,11 +83,15 @@ public record RebaseConsent(
             return "";
         }
         List<String> settings = new ArrayList<>(isGiven(table) ? List.of() : List.of(ENABLED + "=true"));
-        if (!reachWith(it -> holds(it, table), kinds).includes(needed)) {
-            List<String> choices = Stream.of(Waiver.values())
-                    .filter(more -> reachWith(it -> it == more || holds(it, table), kinds)
-                            .includes(needed))
-                    .map(this::describe)
+        Predicate<Predicate<Waiver>> suffices =
+                more -> reachWith(more.or(it -> holds(it, table)), kinds).includes(needed);
+        if (!suffices.test(_ -> false)) {
+            List<String> choices = REMEDIES.stream()
+                    .filter(remedy -> suffices.test(remedy::contains))
+                    .map(remedy -> remedy.stream()
+                            .filter(part -> !suffices.test(it -> it != part && remedy.contains(it)))
+                            .map(this::describe)
+                            .collect(Collectors.joining(" together with ")))
                     .toList();
             if (choices.isEmpty()) {
                 return "";
@@ -97,7 +114,9 @@ public record RebaseConsent(
         return switch (kind) {
             case BLIND_APPEND, STREAMED_UPSERT, COMPACTION -> Reach.ANYTHING;
             case COMPACTION_OF_DELETES -> Reach.APPENDS;
-            case UNPROVEN_APPEND -> waived.test(Waiver.NO_MERGES) ? Reach.ANYTHING : reachOf(WriteKind.OPAQUE, waived);
+            case INSERT_OR_MERGE -> waived.test(Waiver.NO_MERGES) ? Reach.ANYTHING : reachOf(WriteKind.OPAQUE, waived);
+            case UNPROVEN_APPEND ->
+                reachOf(waived.test(Waiver.NO_OVERWRITES) ? WriteKind.INSERT_OR_MERGE : WriteKind.OPAQUE, waived);
             case ROW_LEVEL ->
                 waived.test(Waiver.SNAPSHOT_ISOLATION) ? Reach.APPENDS : reachOf(WriteKind.OPAQUE, waived);
             case OPAQUE -> waived.test(Waiver.OVER_APPENDS) ? Reach.BLIND_APPENDS : Reach.NOTHING;
@@ -107,11 +126,8 @@ public record RebaseConsent(
 
     private boolean holds(Waiver waiver, Definition table) {
         return switch (waiver) {
-            case NO_MERGES -> {
-                String own = ownNoMerges(table);
-                yield Boolean.TRUE.equals(header)
-                        || Boolean.parseBoolean(own != null ? own : properties.apply(table, NO_MERGES));
-            }
+            case NO_MERGES -> isDeclared(NO_MERGES, table);
+            case NO_OVERWRITES -> isDeclared(NO_OVERWRITES, table);
             // Engines read these from the table alone.
             case SNAPSHOT_ISOLATION ->
                 ISOLATION_LEVELS.stream()
@@ -121,16 +137,23 @@ public record RebaseConsent(
         };
     }
 
-    private @Nullable String ownNoMerges(Definition table) {
-        return principal.isEmpty() ? null : properties.apply(table, NO_MERGES + "." + principal);
+    /** A writer's word on its own request comes first, and then the owner's word on that writer. */
+    private boolean isDeclared(String property, Definition table) {
+        String own = principal.isEmpty() ? null : properties.apply(table, property + "." + principal);
+        return Boolean.TRUE.equals(header)
+                || Boolean.parseBoolean(own != null ? own : properties.apply(table, property));
+    }
+
+    private String describe(String property, String statements) {
+        return principal.isEmpty()
+                ? "%s=true (if nobody runs %s here)".formatted(property, statements)
+                : "%s.%s=true (if that principal never runs %s here)".formatted(property, principal, statements);
     }
 
     private String describe(Waiver waiver) {
         return switch (waiver) {
-            case NO_MERGES ->
-                principal.isEmpty()
-                        ? NO_MERGES + "=true (if nobody runs a MERGE or an upsert here)"
-                        : NO_MERGES + "." + principal + "=true (if that principal runs no MERGE or upsert here)";
+            case NO_MERGES -> describe(NO_MERGES, "a MERGE or an upsert");
+            case NO_OVERWRITES -> describe(NO_OVERWRITES, "an overwrite through a library");
             case SNAPSHOT_ISOLATION ->
                 String.join("=snapshot, ", ISOLATION_LEVELS) + "=snapshot (if two MERGEs may insert one key)";
             case OVER_APPENDS -> OVER_APPENDS + "=true (if it need not see rows that are appended while it runs)";

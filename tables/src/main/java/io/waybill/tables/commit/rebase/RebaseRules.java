@@ -139,7 +139,7 @@ public final class RebaseRules {
                                 .allMatch(target -> target == null || own.contains(target));
             }
             case COMPACTION_OF_DELETES, ROW_LEVEL, OPAQUE -> deletes.stream().noneMatch(FileEntry::deletesByEquality);
-            case BLIND_APPEND, UNPROVEN_APPEND, COMPACTION, PINNED -> false;
+            case BLIND_APPEND, INSERT_OR_MERGE, UNPROVEN_APPEND, COMPACTION, PINNED -> false;
         };
     }
 

@@ -2,13 +2,11 @@ package io.waybill.tables.commit.rebase;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.common.primitives.Ints;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataOperations;
-import org.apache.iceberg.EnvironmentContext;
 import org.apache.iceberg.SnapshotSummary;
 
 /**
@@ -18,7 +16,9 @@ import org.apache.iceberg.SnapshotSummary;
 public enum WriteKind {
     /** An append whose retry validates nothing. */
     BLIND_APPEND,
-    /** An append that may be a MERGE or an upsert which matched no row, since Iceberg gives those the same label. */
+    /** Spark's or Trino's INSERT, or their MERGE that matched no row. Their overwrites never have the label of an append. */
+    INSERT_OR_MERGE,
+    /** Any other writer's append, or its MERGE, upsert or overwrite that matched no row. */
     UNPROVEN_APPEND,
     /** A Flink sink's row delta, whose retry validates nothing. */
     STREAMED_UPSERT,
@@ -67,8 +67,12 @@ public enum WriteKind {
         }
         boolean isBlind = SinkCheckpoints.areIn(summary)
                 || summary.containsKey("spark.sql.streaming.epochId")
-                || (isTrinos(summary) ? withStatistics : isSparks(summary) && labelsMerges(summary));
-        return isBlind ? BLIND_APPEND : UNPROVEN_APPEND;
+                || (isTrinos(summary) && withStatistics);
+        if (isBlind) {
+            return BLIND_APPEND;
+        }
+        // The lack of a MERGE's label proves nothing, since a plug-in that replaces Spark's operator may lose it.
+        return isSparks(summary) || isTrinos(summary) ? INSERT_OR_MERGE : UNPROVEN_APPEND;
     }
 
     /** Whether a summary shows that its write read the table or its history. */
@@ -83,7 +87,7 @@ public enum WriteKind {
     }
 
     public boolean isAppend() {
-        return this == BLIND_APPEND || this == UNPROVEN_APPEND;
+        return this == BLIND_APPEND || this == INSERT_OR_MERGE || this == UNPROVEN_APPEND;
     }
 
     /** The engine's name proves nothing, since Iceberg gives it to every commit of any program in the same JVM. */
@@ -93,17 +97,6 @@ public enum WriteKind {
 
     private static boolean isTrinos(Map<String, String> summary) {
         return summary.containsKey("trino_query_id");
-    }
-
-    private static boolean labelsMerges(Map<String, String> summary) {
-        String[] parts =
-                summary.getOrDefault(EnvironmentContext.ENGINE_VERSION, "").split("\\D", 3);
-        Integer major = Ints.tryParse(parts[0]);
-        Integer minor = parts.length > 1 ? Ints.tryParse(parts[1]) : null;
-        return "spark".equalsIgnoreCase(summary.get(EnvironmentContext.ENGINE_NAME))
-                && major != null
-                && minor != null
-                && (major > 4 || (major == 4 && minor >= 1));
     }
 
     private static boolean counts(SnapshotInfo snapshot, String name) {
