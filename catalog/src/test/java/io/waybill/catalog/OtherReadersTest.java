@@ -20,19 +20,23 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What readers other than Iceberg's Java library need of a commit that the catalog has rebuilt or put right. */
 class OtherReadersTest extends OnOneTable {
-    /** ClickHouse reads a file with its snapshot's schema, and fails on a column that this schema lacks. */
+    /**
+     * ClickHouse reads a file with its snapshot's schema, and fails on a column that this schema lacks. But other engines
+     * read the parent's newer rows with it too, and they come first.
+     */
     @ParameterizedTest
     @CsvSource({
         "drop, false, true",
         "drop, true, true",
-        "drop and add, false, true",
-        "rename, false, true",
-        "widen, false, true",
-        "widen, true, true",
+        "drop and add, false, false",
+        "rename, false, false",
+        "widen, false, false",
+        "widen, true, false",
         "add, false, false",
         "add, true, false"
     })
     void aRebasedAppendNamesASchemaThatDescribesItsFiles(String change, boolean byAppendEndpoint, boolean keepsOwn) {
+        table.updateSchema().makeColumnOptional("part").commit();
         List<DataFile> files = Lake.files(table, 3);
         land(Prepared.append(table, files.get(0)));
         int own = table.schema().schemaId();

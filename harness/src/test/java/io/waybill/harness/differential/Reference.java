@@ -146,7 +146,7 @@ final class Reference implements Closeable {
 
     /**
      * The handlers would land a cherry-pick whose files an expiry has deleted, and leave a ref with partitions of a wider
-     * type than their column's, on which the library's own scans crash.
+     * type than their column's, on which the library's own scans crash, or a branch with such values.
      */
     private void refuseUnreadableHeads(UpdateTableRequest request) {
         TableMetadata before = versions.getLast().metadata;
@@ -163,10 +163,14 @@ final class Reference implements Closeable {
         for (SnapshotRef ref : after.refs().values()) {
             Snapshot head = after.snapshot(ref.snapshotId());
             Schema written = after.schemasById().getOrDefault(head.schemaId(), after.schema());
-            boolean narrowed = written.findType("part").typeId() == TypeID.LONG
-                    && after.schema().findType("part").typeId() == TypeID.INTEGER;
+            boolean narrowed = narrows(written, after.schema());
             if (narrowed && head.allManifests(io).stream().anyMatch(it -> isByPart(after.spec(it.partitionSpecId())))) {
                 throw new ValidationException("A ref's partitions would be wider than their column");
+            }
+            if (narrowed
+                    && ref.isBranch()
+                    && head.dataManifests(io).stream().anyMatch(it -> it.hasAddedFiles() || it.hasExistingFiles())) {
+                throw new ValidationException("A branch's values would be wider than their column");
             }
             if (before.snapshot(head.snapshotId()) == null
                     && head.summary().containsKey(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP)
@@ -176,6 +180,18 @@ final class Reference implements Closeable {
                 throw new ValidationException("A cherry-picked file is gone");
             }
         }
+    }
+
+    /** Whether files of this version have a wider column than the table now. */
+    boolean hasNarrowedSince(int version) {
+        return narrows(
+                versions.get(version).metadata.schema(),
+                versions.getLast().metadata.schema());
+    }
+
+    private static boolean narrows(Schema from, Schema to) {
+        return from.findType("part").typeId() == TypeID.LONG
+                && to.findType("part").typeId() == TypeID.INTEGER;
     }
 
     private static boolean isByPart(PartitionSpec spec) {

@@ -11,6 +11,7 @@ import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.commit.fileguard.RewrittenPartitions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.Summaries;
+import io.waybill.tables.commit.schema.SnapshotSchema;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.Listed;
@@ -28,9 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.iceberg.Schema;
-import org.apache.iceberg.types.TypeUtil;
-import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
@@ -71,19 +69,18 @@ public final class Snapshots {
     /**
      * Adds a snapshot as its writer built it, unless it is dated in the future. Readers who go by time would miss it and
      * all its descendants until then, so it gets the time of its commit. So does an appender's that is dated before its
-     * parent, since an expiry takes all the ancestors of a snapshot that is too old.
+     * parent, since an expiry takes all the ancestors of a snapshot that is too old. Its {@linkplain SnapshotSchema
+     * schema} may be put right too.
      */
     public void admit(Draft draft, SnapshotInfo sent, List<Manifest> list, Files files) {
         files.manifests.values().forEach(WrittenSchema::requireIds);
-        SnapshotInfo floor = draft.mayBackdate() ? null : draft.lineage().snapshot(sent.parentId());
-        if (floor != null && sent.timestampMillis() < floor.timestampMillis()) {
-            add(draft, sent.datedAt(timeOf(draft, floor)), list, files);
-            return;
-        }
-        long latest = sent.timestampMillis() <= draft.timeMillis()
-                ? draft.timeMillis()
-                : timeOf(draft, draft.lineage().snapshot(sent.parentId()));
-        add(draft, sent.timestampMillis() <= latest ? sent : sent.datedAt(latest), list, files);
+        SnapshotInfo parent = draft.lineage().snapshot(sent.parentId());
+        int schemaId = SnapshotSchema.choose(draft.definition(), sent, parent, list, false);
+        boolean isTooEarly =
+                !draft.mayBackdate() && parent != null && sent.timestampMillis() < parent.timestampMillis();
+        long latest = timeOf(draft, parent);
+        SnapshotInfo dated = isTooEarly || sent.timestampMillis() > latest ? sent.datedAt(latest) : sent;
+        add(draft, sent.schemaId() == null ? dated : dated.withSchema(schemaId), list, files);
     }
 
     private void add(Draft draft, SnapshotInfo snapshot, List<Manifest> list, Files files) {
@@ -144,7 +141,7 @@ public final class Snapshots {
                 Summaries.under(
                         parent == null ? null : parent.snapshot(), sent, created, list.size() - created, replaced),
                 manifests.newListLocation(table, sent.id()),
-                schemaOf(draft, sent, content.isOnHead()),
+                SnapshotSchema.choose(table, sent, parent == null ? null : parent.snapshot(), list, content.isOnHead()),
                 formatVersion >= 3 ? draft.nextRowId() : null,
                 addedRows,
                 null);
@@ -195,31 +192,6 @@ public final class Snapshots {
                 draft.base().loggedAtMillis(),
                 parent != null && parent.timestampMillis() <= limit ? parent.timestampMillis() : 0);
         return Math.max(draft.timeMillis(), last < limit ? last + 1 : last);
-    }
-
-    /**
-     * ClickHouse reads a file with the schema of the snapshot that added it, so a snapshot keeps its writer's schema. It
-     * takes the current one only if its parent may be newer than its writer saw, and that schema only adds columns, so
-     * that time travel shows those columns of its parent's rows.
-     */
-    private static int schemaOf(Draft draft, SnapshotInfo sent, boolean mayHaveNewerParent) {
-        Schema current = draft.definition().metadata().schema();
-        Integer id = sent.schemaId();
-        Schema written = id == null || id == current.schemaId()
-                ? null
-                : draft.definition().schema(id);
-        return written == null || (mayHaveNewerParent && onlyAddsColumns(written, current))
-                ? current.schemaId()
-                : written.schemaId();
-    }
-
-    private static boolean onlyAddsColumns(Schema before, Schema after) {
-        return TypeUtil.indexById(before.asStruct()).values().stream().allMatch(column -> {
-            NestedField now = after.findField(column.fieldId());
-            return now != null
-                    && now.name().equals(column.name())
-                    && (column.type().isNestedType() || column.type().equals(now.type()));
-        });
     }
 
     /** Gives a range of row ids to each data manifest that has none, and returns how many that took. */

@@ -19,6 +19,8 @@ import io.waybill.tables.commit.rebase.Reach;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.WriteKind;
+import io.waybill.tables.commit.schema.BranchSchemas;
+import io.waybill.tables.commit.schema.NewFileTypes;
 import io.waybill.tables.commit.validation.SentChecks;
 import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
@@ -60,6 +62,7 @@ public final class StandardCommit implements Change {
     private final Once<Boolean> statisticsExist;
     private final GainedCompactions gained;
     private final DefinitionsInUse inUse;
+    private final NewFileTypes fileTypes;
     private final Sender sender;
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
@@ -89,6 +92,8 @@ public final class StandardCommit implements Change {
         this.parents = snapshots.manifests().parents();
         this.hidden = new HiddenHistory(updates, sender, warehouse);
         this.inUse = new DefinitionsInUse(updates, snapshots.manifests());
+        this.fileTypes =
+                new NewFileTypes(warehouse, () -> sent.values().stream().flatMap(SentSnapshot::newFilesWithColumns));
         this.puffinFiles = new SharedPuffinFiles(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
@@ -200,6 +205,7 @@ public final class StandardCommit implements Change {
             }
             statisticsExist.get();
             inUse.prepare(likelyBase);
+            fileTypes.read(likelyBase);
             puffinFiles.prepare(likelyBase);
             gained.read(likelyBase);
             hidden.requireSafeRefs(likelyBase);
@@ -290,6 +296,8 @@ public final class StandardCommit implements Change {
             HeadTag.set(draft);
         }
         inUse.require(draft, before, movedTo);
+        BranchSchemas.require(draft, before, updates, parents);
+        fileTypes.require(draft);
         if (before != null && !before.equals(draft.definition())) {
             Encryption.requireKeysKept(before, draft, updates);
         }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SeekableInputStream;
 import org.apache.iceberg.io.SupportsBulkOperations;
 import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.util.LocationUtil;
@@ -285,6 +287,21 @@ public final class Warehouse {
         try (InputStream in = open(location)) {
             return in.readNBytes(length);
         } catch (IOException e) {
+            throw new StorageException(location, e);
+        }
+    }
+
+    /** No more than the last bytes of a file that a request depends on. */
+    public byte[] readEnd(String location, int length) {
+        long size = sizeOf(location).orElseThrow(() -> Refusal.badRequest("File " + location + " does not exist"));
+        int count = Math.clamp(length, 0, Ints.saturatedCast(size));
+        Reservation.take(2L * count);
+        try (SeekableInputStream in = io.newInputFile(location, size).newStream()) {
+            byte[] end = new byte[count];
+            in.seek(size - count);
+            ByteStreams.readFully(in, end);
+            return end;
+        } catch (IOException | RuntimeException e) {
             throw new StorageException(location, e);
         }
     }

@@ -65,6 +65,8 @@ public enum RowKind {
     FOOTPRINT('q'),
     /** Notes, by schema or spec: the last snapshot that used it when it was no longer the table's own. */
     LAST_USER('U'),
+    /** The types that its columns have lost other than by a promotion. */
+    FORMER_TYPES('T'),
     /** The id of the principal that created it. */
     CREATOR('O'),
     /** When the table lost its name, if it has. */

@@ -68,6 +68,20 @@ public record SnapshotInfo(
                 id, parentId, sequenceNumber, millis, summary, manifestList, schemaId, firstRowId, addedRows, keyId);
     }
 
+    public SnapshotInfo withSchema(int other) {
+        return new SnapshotInfo(
+                id,
+                parentId,
+                sequenceNumber,
+                timestampMillis,
+                summary,
+                manifestList,
+                other,
+                firstRowId,
+                addedRows,
+                keyId);
+    }
+
     public SnapshotInfo withSummary(Map<String, String> other) {
         return new SnapshotInfo(
                 id,

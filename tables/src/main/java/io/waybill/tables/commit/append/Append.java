@@ -17,6 +17,7 @@ import io.waybill.tables.commit.delta.SentFiles;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.WriteKind;
+import io.waybill.tables.commit.schema.NewFileTypes;
 import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
@@ -60,6 +61,7 @@ public final class Append implements Change {
     private final Snapshots snapshots;
     private final Manifests manifests;
     private final Uploads requestUploads;
+    private final NewFileTypes fileTypes;
 
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable FileCheck check;
@@ -83,6 +85,7 @@ public final class Append implements Change {
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.requestUploads = requestUploads;
+        this.fileTypes = new NewFileTypes(manifests.warehouse(), this::knownFiles);
     }
 
     @Override
@@ -140,6 +143,7 @@ public final class Append implements Change {
             var _ = write(likelyBase.definition());
             // Again, if the check has found wrong sizes by now.
             write(likelyBase.definition()).check.forecast();
+            fileTypes.read(likelyBase);
         });
     }
 
@@ -202,6 +206,7 @@ public final class Append implements Change {
 
         Written own = write(draft.definition());
         own.check.guard(uploads, corrections);
+        fileTypes.require(draft);
         Listed parent = manifests.parents().get(draft.lineage(), headId);
         snapshots.build(
                 draft,

@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
+import io.waybill.protocol.Promotions;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.Listed;
@@ -34,7 +35,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.TypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a commit that leaves a snapshot without its schema or partition spec, or with partitions of another type. */
@@ -218,12 +218,7 @@ public final class DefinitionsInUse {
     }
 
     private static boolean widens(@Nullable Type from, @Nullable Type to) {
-        return from == null
-                || to == null
-                || from.typeId() == Type.TypeID.UNKNOWN
-                || (from.typeId() == Type.TypeID.DATE
-                        && (to.typeId() == Type.TypeID.TIMESTAMP || to.typeId() == Type.TypeID.TIMESTAMP_NANO))
-                || (to.isPrimitiveType() && TypeUtil.isPromotionAllowed(from, to.asPrimitiveType()));
+        return from == null || to == null || Promotions.widens(from, to);
     }
 
     /** None if the table lacks the snapshot, or its list is encrypted or cannot be read anyway. */

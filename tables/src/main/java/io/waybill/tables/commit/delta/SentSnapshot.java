@@ -231,6 +231,14 @@ public final class SentSnapshot {
         return files.entriesRead().filter(entry -> isNew(entry, request)).map(FileEntry::identity);
     }
 
+    /** The files with columns of the table that it was last found to add. */
+    public Stream<String> newFilesWithColumns() {
+        return Stream.ofNullable(delta)
+                .flatMap(read -> read.get().added().stream())
+                .filter(file -> file.isData() || file.deletesByEquality())
+                .map(FileEntry::path);
+    }
+
     /** Whether it adds a file, or hands it on from another of these snapshots. */
     private boolean isNew(FileEntry entry, Set<Long> authors) {
         return entry.snapshotId() == sent.id()

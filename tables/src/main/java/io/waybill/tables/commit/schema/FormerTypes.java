@@ -1,0 +1,75 @@
+package io.waybill.tables.commit.schema;
+
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.SetMultimap;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.Promotions;
+import io.waybill.tables.footer.Footers;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.RowKind;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Type;
+
+/**
+ * The types that a table's columns have lost other than by a promotion, as in a {@code REPLACE TABLE}. They are kept for
+ * good, since a job that was stopped may commit files of such a type at any later time.
+ */
+final class FormerTypes {
+    private FormerTypes() {}
+
+    /** By field id, as of the version before this one. Most tables have none. */
+    static SetMultimap<Integer, Type> before(Draft draft) {
+        SetMultimap<Integer, Type> types = LinkedHashMultimap.create();
+        byte[] row = draft.lineage().rows().before().get(key(draft));
+        if (row != null) {
+            for (Unpacker in = new Unpacker(row); in.hasMore(); ) {
+                types.put((int) in.number(), Footers.typeNamed(in.text()));
+            }
+        }
+        return types;
+    }
+
+    /** Notes and returns those that this version loses. */
+    static Map<Integer, Type> note(Draft draft, Definition before) {
+        Map<Integer, Type> lost = before.schemaJson().equals(draft.definition().schemaJson())
+                ? Map.of()
+                : lostBetween(before, draft.definition().metadata());
+        if (!lost.isEmpty()) {
+            SetMultimap<Integer, Type> all = before(draft);
+            lost.forEach((id, type) -> all.put(id, Footers.typeNamed(Promotions.nameOf(type))));
+            Packer row = new Packer();
+            all.forEach((id, type) -> row.number(id).text(Promotions.nameOf(type)));
+            draft.lineage().rows().put(key(draft), row.pack());
+        }
+        return lost;
+    }
+
+    /** A dropped column that comes back is held to the newest schema that had it. */
+    private static Map<Integer, Type> lostBetween(Definition before, TableMetadata after) {
+        Map<Integer, Type> unmatched = Promotions.typesOf(after.schema());
+        unmatched.keySet().removeIf(id -> id > before.metadata().lastColumnId());
+        Map<Integer, Type> lost = new HashMap<>();
+        Iterator<Schema> earlier = Stream.concat(Stream.of(before.metadata().schema()), before.schemas())
+                .iterator();
+        while (!unmatched.isEmpty() && earlier.hasNext()) {
+            Promotions.typesOf(earlier.next()).forEach((id, then) -> {
+                Type now = unmatched.remove(id);
+                if (now != null && !Promotions.allows(after, id, then, now)) {
+                    lost.put(id, then);
+                }
+            });
+        }
+        return lost;
+    }
+
+    private static byte[] key(Draft draft) {
+        return RowKind.FORMER_TYPES.of(draft.tableId()).pack();
+    }
+}
