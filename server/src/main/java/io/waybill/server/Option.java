@@ -35,10 +35,11 @@ enum Option {
     MAX_BUFFERED("limits.buffered", Runtime.getRuntime().maxMemory() / 8 + "B"),
     ELECTION_TIMEOUT("raft.election-timeout", "450ms"),
     /**
-     * Lets the cluster notice even if every disk goes back by a moment. It is off because it adds a write to storage to
-     * each commit. Turn it on if the disks may ignore a sync. See journal/commit-without-marks.md.
+     * With false the voters vouch, which spares each commit a write to storage. Vouching is off because disks that all go
+     * back by a moment then lose commits unnoticed, and an intact majority can wait for an operator. Turn it on only if
+     * latency matters more, and no disk can forget a sync. See journal/commit-without-marks.md.
      */
-    MARK_EVERY_COMMIT("raft.mark-every-commit", "false"),
+    MARK_EVERY_COMMIT("raft.mark-every-commit", "true"),
     STOP_DELAY("stop.delay", "500ms"),
     HASH_INTERVAL("hash.interval", "6h"),
     BACKUP_DIR("backup.dir", ""),

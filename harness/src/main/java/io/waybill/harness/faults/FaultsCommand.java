@@ -86,6 +86,9 @@ public final class FaultsCommand implements Callable<Integer> {
                     "Checkpoints every few seconds and caches next to nothing, so that faults also meet log truncation, catch-up from a checkpoint and eviction.")
     boolean cramped;
 
+    @Option(names = "--vouching", description = "Runs the nodes with raft.mark-every-commit=false.")
+    boolean vouching;
+
     @Override
     public Integer call() throws IOException {
         if (zones == 0 && nodes != 3 && nodes != 5) {
@@ -125,6 +128,9 @@ public final class FaultsCommand implements Callable<Integer> {
         ClusterPlan plan = FaultRun.plan(dir, bug).nodes(nodes).zones(zones);
         if (cramped) {
             plan.jvmOptions("-D" + FaultyNode.CHECKPOINT_BYTES + "=300000").config("cache.size", "256KB");
+        }
+        if (vouching) {
+            plan.config("raft.mark-every-commit", "false");
         }
         return port == 0 ? plan : plan.port(port);
     }

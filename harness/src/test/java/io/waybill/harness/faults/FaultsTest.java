@@ -2,6 +2,7 @@ package io.waybill.harness.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.cli.ClusterPlan;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.faults.history.Promise;
 import io.waybill.harness.faults.history.Violation;
@@ -11,12 +12,12 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FaultsTest {
     /** Light enough for two cores. */
@@ -25,10 +26,11 @@ class FaultsTest {
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path dir;
 
-    @Test
-    void aShortRunKeepsEveryPromise() {
+    @ParameterizedTest
+    @ValueSource(strings = {"true", "false"})
+    void aShortRunKeepsEveryPromise(String markEveryCommit) {
         Report report = run(
-                PlantedBug.NONE,
+                FaultRun.plan(dir, PlantedBug.NONE).config("raft.mark-every-commit", markEveryCommit),
                 List.of(
                         Fault.LOST_REPLIES,
                         Fault.PARTITION,
@@ -50,7 +52,7 @@ class FaultsTest {
         "NO_DISK_GUARD, WITNESS_OLD_DISK, 2, DURABLE"
     })
     void aPlantedBugIsCaught(PlantedBug bug, Fault fault, int times, Promise broken) {
-        Report report = run(bug, Collections.nCopies(times, fault));
+        Report report = run(FaultRun.plan(dir, bug), Collections.nCopies(times, fault));
 
         assertThat(report.violations())
                 .as("%s", report)
@@ -58,8 +60,8 @@ class FaultsTest {
                 .contains(broken);
     }
 
-    private Report run(PlantedBug bug, List<Fault> faults) {
-        try (LocalCluster cluster = FaultRun.plan(dir, bug).start()) {
+    private static Report run(ClusterPlan plan, List<Fault> faults) {
+        try (LocalCluster cluster = plan.start()) {
             return new FaultRun(1, RATE, new PrintWriter(System.out, true, System.out.charset()))
                     .inflict(cluster, faults);
         }

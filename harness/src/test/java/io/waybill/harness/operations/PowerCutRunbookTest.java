@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The runbook in docs/operating/failures.md for a voter that does not return after a power cut. */
+/** The runbook in docs/operating/failures.md for a voter that vouched, and does not return after a power cut. */
 class PowerCutRunbookTest {
     private static final String SECRET = "s".repeat(32);
 
@@ -32,7 +32,7 @@ class PowerCutRunbookTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void twoOfThreeSayWhyTheyWaitAndGoOnAfterOneCommand(boolean secured) {
-        ClusterPlan plan = LocalCluster.in(dir).brief();
+        ClusterPlan plan = LocalCluster.in(dir).brief().config("raft.mark-every-commit", "false");
         if (secured) {
             plan = plan.config("auth.admin-secret", SECRET);
             login = List.of("--credential=admin:" + SECRET);

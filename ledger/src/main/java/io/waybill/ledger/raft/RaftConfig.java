@@ -30,7 +30,7 @@ public final class RaftConfig {
     private Supplier<Duration> batchingPause = () -> Duration.ZERO;
     private SelectStrategyFactory polling = DefaultSelectStrategyFactory.INSTANCE;
     private boolean diskGuard = true;
-    private boolean marksEveryCommit;
+    private boolean marksEveryCommit = true;
     private @Nullable Supplier<MutualTls> tls;
     private @Nullable ArchiveConfig archive;
 
@@ -128,9 +128,9 @@ public final class RaftConfig {
     }
 
     /**
-     * Keeps this voter from vouching, and so makes every commit of its cluster wait for marks. The cluster then notices
-     * even if every disk goes back by a moment, and any intact majority resumes after a power cut. It is off because it adds
-     * a write to storage to each commit. Turn it on if the disks may ignore a sync. See journal/commit-without-marks.md.
+     * With false this voter may vouch, and if all do, a commit is spared a write to storage. Vouching is off because disks
+     * that all go back by a moment then lose commits unnoticed, and an intact majority can wait for an operator. Turn it on
+     * only if latency matters more, and no disk can forget a sync. See journal/commit-without-marks.md.
      */
     public RaftConfig marksEveryCommit(boolean value) {
         marksEveryCommit = value;

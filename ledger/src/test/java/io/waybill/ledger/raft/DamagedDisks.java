@@ -23,7 +23,7 @@ abstract class DamagedDisks {
 
     /** Every node has the row "cold" in a table file, and has not read it. */
     TestCluster filled(int voters) {
-        return filled(voters, false);
+        return filled(voters, true);
     }
 
     TestCluster filled(int voters, boolean markEveryCommit) {

@@ -23,22 +23,28 @@ class OverlappingFaultsTest {
     @ParameterizedTest
     @MethodSource("sizes")
     void noAnswerIsWrongAndEveryIntactMajorityServes(int voters, @TempDir Path root) throws IOException {
-        run(voters, root, Nemesis::episode);
+        run(voters, true, root, Nemesis::episode);
+    }
+
+    @ParameterizedTest
+    @MethodSource("sizes")
+    void theSameHoldsForVotersThatVouch(int voters, @TempDir Path root) throws IOException {
+        run(voters, false, root, Nemesis::episode);
     }
 
     @ParameterizedTest
     @ValueSource(ints = {3, 5})
     void noCommitWithoutMarksIsLostWhenMostDisksGoBackByAMoment(int voters, @TempDir Path root) throws IOException {
-        run(voters, root, Nemesis::losePowerAndAMoment);
+        run(voters, false, root, Nemesis::losePowerAndAMoment);
     }
 
     private interface Episode {
         void play(Nemesis nemesis) throws IOException;
     }
 
-    private static void run(int voters, Path root, Episode episode) throws IOException {
+    private static void run(int voters, boolean markEveryCommit, Path root, Episode episode) throws IOException {
         long seed = Long.getLong("seed", 1);
-        try (TestCluster cluster = new TestCluster(root, voters)) {
+        try (TestCluster cluster = new TestCluster(root, voters).markingEveryCommit(markEveryCommit)) {
             cluster.tuning = config -> config.checkpointBytes(300_000).patience(Duration.ofSeconds(3));
             try (CheckingClients clients = new CheckingClients(cluster.startAll())) {
                 Random random = new Random(new Random(seed).nextLong() + voters);

@@ -24,8 +24,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults in a seeded order, under load and with frequent checkpoints. Set -Dfaults, -Dseed and -Dvoters for more. */
 class RandomFaultsTest {
@@ -39,11 +40,12 @@ class RandomFaultsTest {
 
     private TestCluster cluster;
 
-    @Test
-    void nothingAcknowledgedIsLostReadStaleOrDecidedTwice() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingAcknowledgedIsLostReadStaleOrDecidedTwice(boolean markEveryCommit) throws IOException {
         Random random = new Random(Long.getLong("seed", 1));
         try (TestCluster started = new TestCluster(root, Integer.getInteger("voters", 3))) {
-            cluster = started;
+            cluster = started.markingEveryCommit(markEveryCommit);
             cluster.tuning = config -> config.checkpointBytes(200_000).patience(Duration.ofSeconds(3));
             cluster.startAll();
             try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {

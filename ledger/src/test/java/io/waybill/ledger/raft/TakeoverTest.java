@@ -121,7 +121,9 @@ class TakeoverTest {
     /** Its writes to storage still succeed, so nothing but the fence stands in the way. */
     @Test
     void threeReplacedVotersThatNeedNoMarksCommitNothingWithoutWordFromStorage() {
-        try (TestCluster old = new TestCluster(root.resolve("old"), 3, time).startAll();
+        try (TestCluster old = new TestCluster(root.resolve("old"), 3, time)
+                        .markingEveryCommit(false)
+                        .startAll();
                 TestCluster cluster = new TestCluster(root.resolve("new"), 1, time)) {
             takeOverFrom(old, cluster);
             old.awaitVouching();

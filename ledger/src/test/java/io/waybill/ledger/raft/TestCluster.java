@@ -46,6 +46,7 @@ public final class TestCluster implements AutoCloseable {
     final List<Member> founders;
     UnaryOperator<RaftConfig> tuning = UnaryOperator.identity();
 
+    private UnaryOperator<RaftConfig> commitRule = UnaryOperator.identity();
     private final Path root;
     private final Map<String, Member> members = new ConcurrentHashMap<>();
     private final Map<String, RaftLedger> running = new ConcurrentSkipListMap<>();
@@ -193,7 +194,8 @@ public final class TestCluster implements AutoCloseable {
     }
 
     RaftConfig config(String id) {
-        return tuning.apply(new RaftConfig(member(id), founders, directory(id), marks)
+        return tuning.apply(commitRule
+                .apply(new RaftConfig(member(id), founders, directory(id), marks))
                 .clock(time.machine(() -> clockOffsets.getOrDefault(id, Duration.ZERO)))
                 .patience(Duration.ofSeconds(30))
                 .mayReach(peer -> !blocked.contains(List.of(id, peer)))
@@ -206,9 +208,9 @@ public final class TestCluster implements AutoCloseable {
         founders.forEach(founder -> clockOffsets.put(founder.id(), offset));
     }
 
-    /** Sets the switch that keeps every commit waiting for marks. */
+    /** With false, the voters may vouch. */
     TestCluster markingEveryCommit(boolean value) {
-        tuning = config -> config.marksEveryCommit(value);
+        commitRule = config -> config.marksEveryCommit(value);
         return this;
     }
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A healthy cluster commits without marks, and never serves without such a commit while any disk holds it. */
+/** A cluster that may vouch commits without marks, and never serves without such a commit while any disk holds it. */
 class UnmarkedCommitTest extends ForgetfulDisks {
     @ParameterizedTest
     @CsvSource({"3, true", "3, false", "5, false"})
@@ -169,7 +169,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
 
     @Test
     void twoOfThreeResumeAloneAfterACleanStop() {
-        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster = vouchingCluster();
         cluster.write("n1", "acknowledged");
         cluster.ids().parallelStream().forEach(cluster::stop);
 
@@ -178,7 +178,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
 
     @Test
     void twoOfThreeResumeAloneIfThePowerFailsWhileTheyAreIdle() {
-        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster = vouchingCluster();
         cluster.write("n1", "acknowledged");
         cluster.awaitClosed("n1", "n2", "n3");
         cluster.close();
@@ -188,7 +188,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
 
     @Test
     void aVoterThatClosedWhenAnotherWentLetsThatOneResumeWithoutTheThird() {
-        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster = vouchingCluster();
         cluster.crash("n1");
         cluster.write("n3", "acknowledged");
         cluster.awaitClosed("n2");
@@ -199,7 +199,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
 
     @Test
     void votersCloseTheirNotesUnderLoadWhileAnotherLags() {
-        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster = vouchingCluster();
         String leader = cluster.leader();
         List<String> followers = cluster.others(leader);
 
@@ -227,7 +227,7 @@ class UnmarkedCommitTest extends ForgetfulDisks {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void nothingCommitsOnceStorageHasRefusedReadsOrWritesForSeconds(boolean reads) {
-        cluster = new TestCluster(root, 3).startAll().awaitVouching();
+        cluster = vouchingCluster();
         if (reads) {
             cluster.marks.beforeRead = _ -> checkState(false);
         } else {
@@ -255,13 +255,17 @@ class UnmarkedCommitTest extends ForgetfulDisks {
         });
     }
 
+    private TestCluster vouchingCluster() {
+        return new TestCluster(root, 3).markingEveryCommit(false).startAll().awaitVouching();
+    }
+
     private void commitUnmarked(int voters) throws IOException {
         startVouching(voters);
         commitUnmarked();
     }
 
     private void startVouching(int voters) {
-        cluster = new TestCluster(root, voters);
+        cluster = new TestCluster(root, voters).markingEveryCommit(false);
         cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(2));
         cluster.startAll().stopTimeWhileVouching();
     }

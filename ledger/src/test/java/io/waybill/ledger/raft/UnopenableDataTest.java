@@ -72,7 +72,7 @@ class UnopenableDataTest extends DamagedDisks {
     /** The damaged log may be the only one with the last commit, if the other two went back by a moment. */
     @Test
     void aLogThatDoesNotOpenAfterAPowerCutIsReplacedOnlyOnceTheOperatorTrustsAnother() throws IOException {
-        try (TestCluster cluster = filled(3)) {
+        try (TestCluster cluster = filled(3, false)) {
             cluster.marks.beforeWrite = name -> checkState(!name.startsWith("closings/"));
             cluster.awaitVouching().close();
             cluster.marks.beforeWrite = _ -> {};
