@@ -4,12 +4,14 @@ from __future__ import annotations
 
 import copy
 import hashlib
+import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 from pyiceberg.expressions import And, BooleanExpression, Not, Or
 from pyiceberg.expressions.parser import parse
+from pyiceberg.manifest import ManifestEntry
 from pyiceberg.table import CreateTableTransaction, StagedTable, Table, Transaction, UpsertResult
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import MAIN_BRANCH
@@ -25,9 +27,10 @@ from pyiceberg.table.update import (
     TableUpdate,
     update_table_metadata,
 )
-from pyiceberg.table.update.snapshot import UpdateSnapshot, _DeleteFiles
+from pyiceberg.table.update.snapshot import UpdateSnapshot, _DeleteFiles, _OverwriteFiles
 from pyiceberg.typedef import EMPTY_DICT
 
+from waybill.filters import two_valued
 from waybill.resender import stating
 
 if TYPE_CHECKING:
@@ -75,7 +78,8 @@ class WaybillTransaction(Transaction):
         # An overwrite comes here too.
         rows = parse(delete_filter) if isinstance(delete_filter, str) else delete_filter
         with self._step(_words(rows), snapshot_properties, branch):
-            super().delete(delete_filter, snapshot_properties, case_sensitive, branch)
+            exact = two_valued(rows, self.table_metadata.schema(), case_sensitive)
+            super().delete(exact, snapshot_properties, case_sensitive, branch)
 
     def upsert(
         self,
@@ -109,7 +113,7 @@ class WaybillTransaction(Transaction):
         self, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
     ) -> UpdateSnapshot:
         # Inside a step, the step notes the run once all of it has succeeded.
-        kind = UpdateSnapshot if self._in_step else _NotedUpdate
+        kind = _Update if self._in_step else _NotedUpdate
         return kind(self, self._table.io, branch, snapshot_properties)
 
     def commit_transaction(self) -> Table:
@@ -209,7 +213,28 @@ class WaybillCreateTransaction(WaybillTransaction, CreateTableTransaction):
         self._begin()
 
 
-class _NotedUpdate(UpdateSnapshot):
+class _Update(UpdateSnapshot):
+    def overwrite(self, commit_uuid: uuid.UUID | None = None) -> _OverwriteFiles:
+        operation = super().overwrite(commit_uuid)._operation
+        return _Overwrite(operation, self._transaction, self._io, commit_uuid, self._snapshot_properties, self._branch)
+
+
+class _Overwrite(_OverwriteFiles):
+    def _deleted_entries(self) -> list[ManifestEntry]:
+        """PyIceberg leaves the id of the snapshot that added each file, so other writers' validations miss them."""
+        return [
+            ManifestEntry.from_args(
+                status=entry.status,
+                snapshot_id=self.snapshot_id,
+                sequence_number=entry.sequence_number,
+                file_sequence_number=entry.file_sequence_number,
+                data_file=entry.data_file,
+            )
+            for entry in super()._deleted_entries()
+        ]
+
+
+class _NotedUpdate(_Update):
     def delete(self) -> _DeleteFiles:
         return _NotedDelete(
             Operation.DELETE, self._transaction, self._io, self._branch, snapshot_properties=self._snapshot_properties
@@ -220,6 +245,10 @@ class _NotedDelete(_DeleteFiles):
     """The only one of PyIceberg's writes that stages nothing if it finds nothing."""
 
     _transaction: WaybillTransaction
+
+    def delete_by_predicate(self, predicate: BooleanExpression, case_sensitive: bool = True) -> None:
+        schema = self._transaction.table_metadata.schema()
+        super().delete_by_predicate(two_valued(predicate, schema, case_sensitive), case_sensitive)
 
     def commit(self) -> None:
         super().commit()

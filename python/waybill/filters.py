@@ -1,0 +1,44 @@
+"""Filters on which PyIceberg's deletes cannot go wrong."""
+
+from pyiceberg.expressions import (
+    And,
+    BooleanExpression,
+    IsNaN,
+    IsNull,
+    Not,
+    NotEqualTo,
+    NotIn,
+    NotNaN,
+    NotNull,
+    Or,
+    UnboundPredicate,
+)
+from pyiceberg.schema import Schema
+from pyiceberg.types import DoubleType, FloatType
+
+
+def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) -> BooleanExpression:
+    """A filter that is true where this one is, and false where this one is false or, by SQL's rules, unknown.
+
+    PyIceberg's delete guesses what a filter means for a null or a NaN unless the filter says so. It drops a whole file
+    for `!=` if one value is null, and in a file that it rewrites it misjudges rows under `or`. So here each predicate
+    says so itself.
+    """
+
+    def spell(part: BooleanExpression, negated: bool) -> BooleanExpression:
+        if isinstance(part, Not):
+            return spell(part.child, not negated)
+        if isinstance(part, And | Or):
+            left, right = spell(part.left, negated), spell(part.right, negated)
+            return And(left, right) if isinstance(part, And) != negated else Or(left, right)
+        test = ~part if negated else part
+        if not isinstance(part, UnboundPredicate):
+            return test
+        column = part.term
+        takes_null = isinstance(test, IsNull)
+        if isinstance(column.bind(schema, case_sensitive).ref().field.field_type, FloatType | DoubleType):
+            takes_nan = isinstance(part, NotEqualTo | NotIn | IsNaN | NotNull) != negated
+            test = Or(IsNaN(term=column), test) if takes_nan else And(NotNaN(term=column), test)
+        return Or(IsNull(term=column), test) if takes_null else And(NotNull(term=column), test)
+
+    return spell(rows, negated=False)
