@@ -139,7 +139,8 @@ public final class Catalog {
         }
         try {
             return switch (request.operation()) {
-                case LOAD_TABLE, LOAD_CHANGES, COMMIT_TABLE, APPEND, UNREGISTER_TABLE, BORROW -> request.table();
+                case LOAD_TABLE, LOAD_CHANGES, COMMIT_TABLE, APPEND, DROP_TABLE, UNREGISTER_TABLE, BORROW ->
+                    request.table();
                 case CREATE_TABLE, REGISTER_TABLE ->
                     TableIdentifier.of(
                             request.namespace(), peek(request, "/name").asText());
@@ -350,9 +351,7 @@ public final class Catalog {
             case UNREGISTER_TABLE -> writes.unregister(request, ticket);
             case RENAME_TABLE ->
                 transact.apply(rows -> TableNames.rename(rows, body.require(), request.caller(), currentMillis()));
-            case DROP_TABLE ->
-                transact.apply(rows -> TableNames.drop(
-                        rows, request.table(), request.flag("purgeRequested"), request.caller(), latestMillis()));
+            case DROP_TABLE -> drop(request, ticket);
             case UNDROP_TABLE ->
                 transact.apply(rows -> TableNames.undrop(
                         rows, request.table(), ledger, new TableSearch(warehouse, checks.deadlineOfRequest())));
@@ -370,6 +369,15 @@ public final class Catalog {
             case DROP_NAMESPACE -> transact.apply(rows -> Namespaces.drop(rows, request.namespace()));
             default -> throw new IllegalArgumentException(request.operation() + " is not a change");
         };
+    }
+
+    private Decision drop(Request request, Ticket ticket) {
+        boolean purges = request.flag("purgeRequested");
+        Function<Transaction, Outcome> freeName =
+                rows -> TableNames.drop(rows, request.table(), purges, request.caller(), latestMillis());
+        return purges || request.flag("accept-loss")
+                ? decider.transact(ticket, freeName)
+                : pipeline.drops().withLastFile(ticket, request.table(), freeName);
     }
 
     /**

@@ -65,6 +65,7 @@ final class TestCatalog {
     final List<String> reads = Collections.synchronizedList(new ArrayList<>());
     final AtomicInteger writes = new AtomicInteger();
     volatile Consumer<String> beforeRead = _ -> {};
+    volatile Consumer<String> beforeWrite = _ -> {};
     /** By file, the error for whoever opens it. Its length can still be asked for, as in an archive. */
     final Map<String, String> unopenable = new ConcurrentHashMap<>();
 
@@ -87,6 +88,7 @@ final class TestCatalog {
 
         @Override
         public OutputFile newOutputFile(String location) {
+            beforeWrite.accept(location);
             writes.incrementAndGet();
             files.add(location);
             return super.newOutputFile(location);

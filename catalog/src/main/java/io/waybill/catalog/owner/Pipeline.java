@@ -10,6 +10,7 @@ import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.loans.Borrower;
+import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Stages.Stage;
 import io.waybill.catalog.turns.Turns;
@@ -84,6 +85,10 @@ public final class Pipeline {
 
     public Standby standby(WorkingMemory memory) {
         return new Standby(ledger, lanes, memory, platform);
+    }
+
+    public Drops drops() {
+        return new Drops(ledger, this, lanes);
     }
 
     public Censuses censuses() {
@@ -235,7 +240,7 @@ public final class Pipeline {
     }
 
     /** For the catalog's own changes, which read no storage. */
-    private <T> T locked(Lane lane, Supplier<T> work) {
+    <T> T locked(Lane lane, Supplier<T> work) {
         return requireNonNull(locks.holding(List.of(lane.tableId()), _ -> work.get()));
     }
 
@@ -266,12 +271,15 @@ public final class Pipeline {
         if (current == null) {
             throw new UnavailableException("The table has just been erased");
         }
-        if (hasCurrentFile(current, windows)) {
+        // A table that has lost its name must not get a window's file after its last, whole one.
+        if (hasCurrentFile(current, Dropped.isDropped(ledger.rows(), lane.tableId()) ? null : windows)) {
             return () -> current;
         }
         Lane.Link link = lane.nextWithFile(current.head().version());
-        return link != null && hasRule(requireNonNull(link.table()), windows)
-                ? () -> link.step().awaitDecision() ? link.table() : null
+        return link != null
+                ? () -> link.step().awaitDecision() && hasRule(requireNonNull(link.table()), windows)
+                        ? link.table()
+                        : null
                 : enqueue(lane, tip, step, (draft, _) -> withWindows(draft, windows), null);
     }
 
@@ -331,7 +339,7 @@ public final class Pipeline {
                 "Other commits keep getting to the table first, or failing ahead of this request");
     }
 
-    private Step newStep(Transaction transaction) {
+    Step newStep(Transaction transaction) {
         return new Step(platform.random().nextLong(1, MAX_STAMP), new Uploads(warehouse), transaction, waits);
     }
 }

@@ -1,0 +1,158 @@
+package io.waybill.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.state.MetadataFiles;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A tool that finds a dropped table by listing its folder, as Trino does, finds all of it. */
+class LastFileTest extends OnOneTable {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void theNewestFileOfADroppedTableHasEveryCommit(int window) {
+        setWindow(window);
+        List<Long> all = append(6);
+
+        assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
+
+        assertThat(newestInFolder().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .isEqualTo(all);
+        assertThat(newestInFolder().properties()).doesNotContainKey("gc.enabled");
+    }
+
+    @Test
+    void aWindowsFileIsNotTheLastAndAnUndropBringsTheWindowBack() {
+        setWindow(2);
+        List<Long> all = append(6);
+        table.refresh();
+
+        call(Operation.DROP_TABLE, "");
+
+        assertThat(newestInFolder().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .isEqualTo(all);
+        call(Operation.UNDROP_TABLE, "");
+        assertThat(catalog.load(NAME.name()).snapshot(all.getFirst())).isNull();
+    }
+
+    /** An engine that purges by the file which it has just loaded would leave a later one behind. */
+    @Test
+    void aTableWhoseFileIsWholeGetsNoOther() {
+        append(6);
+        table.refresh();
+        int writes = catalog.writes.get();
+
+        assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
+
+        assertThat(catalog.writes).hasValue(writes);
+    }
+
+    @Test
+    void anAppendThatOvertakesTheDropIsInItsFile() {
+        List<Long> all = new ArrayList<>(append(6));
+        Request rival = catalog.request(
+                Operation.APPEND, NAME.name(), appendOf(Lake.file(table)).toString());
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        catalog.beforeWrite = _ -> {
+            if (isFirst.getAndSet(false)) {
+                all.add(TestCatalog.json(catalog.other.handle(rival))
+                        .required("snapshot-id")
+                        .asLong());
+            }
+        };
+
+        assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
+
+        assertThat(newestInFolder().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .hasSize(7)
+                .isEqualTo(all);
+    }
+
+    @Test
+    void aLoadThatTheDropOvertakesAddsNoFileOfAWindow() {
+        setWindow(2);
+        List<Long> all = append(6);
+        AtomicBoolean isFirst = new AtomicBoolean(true);
+        // A node reads a table once it has resolved the name.
+        Catalog slow = catalog.newNode(Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
+            if (method.getName().equals("read") && isFirst.getAndSet(false)) {
+                call(Operation.DROP_TABLE, "");
+            }
+            return method.invoke(catalog.ledger, arguments);
+        }));
+
+        assertThat(catalog.get(slow, Operation.LOAD_TABLE, NAME.name(), Map.of())
+                        .status())
+                .isEqualTo(404);
+
+        assertThat(newestInFolder().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .isEqualTo(all);
+    }
+
+    @Test
+    void aTableWhoseFileCannotBeWrittenStaysUnlessTheLossIsAccepted() {
+        append(6);
+        catalog.beforeWrite = _ -> {
+            throw new IllegalStateException("The bucket is gone");
+        };
+
+        Reply refused = call(Operation.DROP_TABLE, "");
+
+        assertThat(refused.status()).isEqualTo(503);
+        assertThat(TestCatalog.text(refused)).contains("accept-loss=true");
+        assertThat(get(Operation.DROP_TABLE, Map.of("accept-loss", "true")).status())
+                .isEqualTo(204);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An append writes no metadata file, and the catalog does not see a listing",
+            withExceptions = AssertionError.class)
+    void theNewestFileOfATableThatIsStillInTheCatalogHasEveryCommit() {
+        List<Long> all = append(6);
+
+        assertThat(newestInFolder().snapshots())
+                .extracting(Snapshot::snapshotId)
+                .isEqualTo(all);
+    }
+
+    private void setWindow(int size) {
+        table.updateProperties()
+                .set("waybill.history.window", "" + size)
+                .set("waybill.history.window-ms", "0")
+                .commit();
+    }
+
+    private List<Long> append(int count) {
+        return Stream.generate(() -> TestCatalog.json(call(Operation.APPEND, appendOf(Lake.file(table)))))
+                .limit(count)
+                .map(receipt -> receipt.required("snapshot-id").asLong())
+                .toList();
+    }
+
+    private TableMetadata newestInFolder() {
+        return TableMetadataParser.read(
+                catalog.io,
+                catalog.files.stream()
+                        .filter(file -> file.endsWith(".metadata.json"))
+                        .max(Comparator.comparingLong(MetadataFiles::numberOf))
+                        .orElseThrow());
+    }
+}
