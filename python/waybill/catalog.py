@@ -71,18 +71,17 @@ class WaybillTable(Table):
 
     @property
     def metadata_location(self) -> str:
-        """After an append, the file of whatever version is the latest when this is first read."""
+        """After its own append, the file of whatever version is the latest when this is first read."""
         version = self._known()
         location = version.location
         if location is None:
-            location = str(version.latest(self._ask, with_file=True).location)
+            location = version.file(self._ask)
             self._complete(version, replace(version, location=location))
         return location
 
     @metadata_location.setter
     def metadata_location(self, location: str) -> None:
-        # A staged table has none yet, and nobody to ask for one.
-        self._version = replace(self._version, location=location or "")
+        self._version = replace(self._version, location=location)
 
     @property
     def io(self) -> FileIO:
@@ -184,6 +183,8 @@ class WaybillTable(Table):
         )
 
     def _entries(self, start: Mapping[str, str], **query: str) -> Iterator[dict[str, Any]]:
+        # The name may pass to another table at any time, and a token is of one table alone.
+        query["until"] = str(self._version.latest(self._ask).token)
         while True:
             page = self._call("GET", "history", {404: NoSuchTableError}, params={**start, **query})
             yield from page["entries"]
@@ -298,7 +299,8 @@ class WaybillCatalog(RestCatalog):
 
     def create_table_transaction(self, *arguments: Any, **options: Any) -> CreateTableTransaction:
         table = super().create_table_transaction(*arguments, **options)._table
-        staged = WaybillStagedTable(table.name(), table.metadata, table.metadata_location, table.io, self, table.config)
+        # It has no file yet, and nobody to ask for one.
+        staged = WaybillStagedTable(table.name(), table.metadata, "", table.io, self, table.config)
         return WaybillCreateTransaction(staged)
 
     def commit_table(
@@ -317,7 +319,9 @@ class WaybillCatalog(RestCatalog):
             current = table  # The commit has landed, and no failure may hide that.
         if current.metadata.table_uuid != reply.metadata.table_uuid:
             current = table
-        return reply.model_copy(update={"metadata": current.metadata, "metadata_location": current.metadata_location})
+        # Asking for a file that the version lacks could fail too.
+        location = current._version.location if isinstance(current, WaybillTable) else current.metadata_location
+        return reply.model_copy(update={"metadata": current.metadata, "metadata_location": location})
 
     def load_tables(self, identifiers: Iterable[str | Identifier]) -> LoadedTables:
         """Loads up to 100 tables as they all were at one moment, so that they show all of a transaction or none."""
@@ -350,7 +354,7 @@ class WaybillCatalog(RestCatalog):
         return name
 
     def _table_at(self, name: Identifier, changes: Mapping[str, Any]) -> WaybillTable:
-        version = Version.outlined_by(changes)
+        version = replace(Version.outlined_by(changes), is_joint=True)
         if not changes.get("deferred"):
             version = replace(version, metadata=TableMetadataUtil.parse_obj(changes["metadata"]), token=None)
         table = WaybillTable(name, version.metadata, "", self._load_file_io(), self)

@@ -7,7 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from typing import Any
 
-from pyiceberg.exceptions import NoSuchTableError
+from pyiceberg.exceptions import NoSuchTableError, ValidationException
 from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
 
 # Asks a table's `changes` endpoint, with these parameters.
@@ -28,6 +28,8 @@ class Version:
     is_behind: bool = False
     # The size of the table's window, if it has one and this version came from `changes`.
     window: int | None = None
+    # It was loaded at one moment with other tables, so no later version's file may stand for it.
+    is_joint: bool = False
 
     def hides_history(self) -> bool:
         return self.window is not None or "waybill.history.partial" in self.metadata.properties
@@ -43,6 +45,16 @@ class Version:
     def latest(self, ask: Ask, with_file: bool = False) -> Version:
         return self._described(ask({"max-snapshots": "1", "file": str(with_file).lower()}))
 
+    def file(self, ask: Ask) -> str:
+        """Has the catalog write a metadata file, which it does only for the latest version."""
+        latest = self.latest(ask, with_file=True)
+        if self.is_joint and latest._outline() != self._outline():
+            raise ValidationException(
+                "The table has no metadata file of the moment at which it was loaded, and has changed since."
+                " Read it through this object, or load the tables again"
+            )
+        return str(latest.location)
+
     def with_history(self, ask: Ask) -> Version:
         assert self.token is not None
         own = self.metadata
@@ -53,10 +65,13 @@ class Version:
         schemas = {each.schema_id: each for each in (*past.schemas, *own.schemas)}
         lists = {"snapshots": list(snapshots.values()), "schemas": list(schemas.values())}
         fuller = own.model_copy(update=lists | {log: getattr(past, log) for log in _LOGS})
-        return Version(fuller, self.location, window=self.window)
+        return Version(fuller, self.location, window=self.window, is_joint=self.is_joint)
 
     def order(self) -> tuple[int, int]:
         return self.metadata.next_sequence_number(), self.metadata.last_updated_ms
+
+    def _outline(self) -> dict[str, Any]:
+        return self.metadata.model_dump(exclude={"snapshots", "schemas", *_LOGS})
 
     def _described(self, changes: Mapping[str, Any]) -> Version:
         described = Version.outlined_by(changes)
