@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts snapshots into drafts: as their writers built them, or built here on the newest parent. */
 public final class Snapshots {
-    /** How far snapshots that come within one millisecond may push each other's times ahead of the clock. */
-    private static final long MAX_LEAD_MILLIS = 2_000;
-
     private final Manifests manifests;
     private final ManifestMerger merger;
 
@@ -187,7 +184,7 @@ public final class Snapshots {
      * that is dated further ahead, as a registered one may be, is not followed.
      */
     private static long timeOf(Draft draft, @Nullable SnapshotInfo parent) {
-        long limit = draft.timeMillis() + MAX_LEAD_MILLIS;
+        long limit = draft.timeMillis() + Draft.MAX_BURST_LEAD_MILLIS;
         long last = Math.max(
                 draft.base().loggedAtMillis(),
                 parent != null && parent.timestampMillis() <= limit ? parent.timestampMillis() : 0);

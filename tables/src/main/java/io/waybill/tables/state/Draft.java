@@ -46,6 +46,12 @@ public final class Draft {
     /** A node's clock that is further ahead of the ledger's time is taken for wrong. */
     static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
 
+    /** How far commits that come within one millisecond may push each other's times ahead of the clock. */
+    public static final long MAX_BURST_LEAD_MILLIS = 2_000;
+
+    /** Each takes a millisecond of the log, and a request may hold any number. */
+    private static final int MAX_LOGGED_STEPS = 8;
+
     /** Iceberg's readers reject a table whose {@code last-updated-ms} is over a minute before an entry of its logs. */
     private static final long MAX_LOG_LEAD_MILLIS = 59_000;
 
@@ -71,6 +77,9 @@ public final class Draft {
 
     /** By the id of each snapshot that it adds: the time for the snapshot log. */
     private final Map<Long, Long> added = new HashMap<>();
+
+    /** The existing snapshots that main was set to on its way to another such. */
+    private final List<Long> passedOver = new ArrayList<>();
 
     private final Set<Long> expired = new HashSet<>();
     private final Set<String> restsOn = new LinkedHashSet<>();
@@ -388,9 +397,11 @@ public final class Draft {
         }
         Long from = headOf(name);
         if (name.equals(SnapshotRef.MAIN_BRANCH) && !Objects.equals(from, ref.snapshotId())) {
-            // As in Iceberg, only the commit's own snapshots are left out of the log when main moves on from them.
-            if (mainMoved && from != null && !added.containsKey(from)) {
-                logMain(from);
+            // Time travel would show half of the commit at a logged step, so only a series of plain moves has any.
+            if (added.containsKey(ref.snapshotId())) {
+                passedOver.clear();
+            } else if (mainMoved && from != null && !added.containsKey(from) && passedOver.size() < MAX_LOGGED_STEPS) {
+                passedOver.add(from);
             }
             mainMoved = true;
         }
@@ -522,6 +533,7 @@ public final class Draft {
         boolean changed = !rows.edits().all().isEmpty();
         Long main = headOf(SnapshotRef.MAIN_BRANCH);
         if (mainMoved && main != null) {
+            passedOver.stream().filter(lineage::retains).forEach(this::logMain);
             logMain(main);
         }
         if (base.file() != null) {
@@ -594,13 +606,26 @@ public final class Draft {
     }
 
     private void logMain(long snapshotId) {
-        logSnapshot(snapshotId, Math.max(added.getOrDefault(snapshotId, timeMillis), loggedAtMillis));
+        logSnapshot(snapshotId, logTimeFor(added.getOrDefault(snapshotId, timeMillis)));
         Lineage.Landed landed = added.containsKey(snapshotId) ? null : lineage.landed(snapshotId);
         if (landed != null && version - landed.receipt().version() >= VERSIONS_SEARCHED) {
             rows.put(
                     loggedAgainKey(tableId, snapshotId),
                     new Packer().number(version).pack());
         }
+    }
+
+    /**
+     * Later than the last entry, since readers disagree about which of two with one time counts. Only a table that stays
+     * above 1,000 commits a second has them share a millisecond, or its log would run into the future without end.
+     */
+    private long logTimeFor(long ownMillis) {
+        if (ownMillis > loggedAtMillis) {
+            return ownMillis;
+        }
+        boolean outrunsClock =
+                loggedAtMillis >= timeMillis + MAX_BURST_LEAD_MILLIS && base.updatedAtMillis() == timeMillis;
+        return outrunsClock ? loggedAtMillis : Math.max(timeMillis, loggedAtMillis + 1);
     }
 
     private static byte[] loggedAgainKey(long tableId, long snapshotId) {
