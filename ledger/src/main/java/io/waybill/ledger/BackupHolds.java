@@ -4,6 +4,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Keeps the warehouse's files for the newest backup, which holds none of them. A hold is a row with the time from which
@@ -17,7 +19,7 @@ public final class BackupHolds {
 
     private BackupHolds() {}
 
-    private record Hold(long fromMillis, long untilMillis) {
+    public record Hold(long fromMillis, long untilMillis) {
         Edit put() {
             return new Edit.Put(key(), new Packer().number(untilMillis).pack());
         }
@@ -30,7 +32,7 @@ public final class BackupHolds {
     /**
      * Saves a backup under a hold, and then lets earlier holds lapse.
      *
-     * @throws UnavailableException before it saves, if the log does not take the hold
+     * @throws UnavailableException before it saves, if the log or the warehouse does not take the hold
      */
     public static void around(Ledger ledger, Runnable save) {
         boolean current = ledger.sync().handle((_, failure) -> failure == null).join();
@@ -39,6 +41,7 @@ public final class BackupHolds {
         if (!current || !record(ledger, List.of(new Hold(from, until).put()))) {
             throw new UnavailableException("Cannot hold deletions back for the backup");
         }
+        ledger.noteHolds(List.of(new Hold(from, until)));
         save.run();
         long now = ledger.now();
         long soon = now + ledger.possibleLagMillis() + AFTER_THE_NEXT.toMillis();
@@ -54,6 +57,16 @@ public final class BackupHolds {
     /** A hold for a backup that was saved without one, no earlier than a time. */
     public static Command since(long fromMillis, long nowMillis) {
         return new Command(null, List.of(), List.of(new Hold(fromMillis, nowMillis + LONGEST.toMillis()).put()));
+    }
+
+    /** Adds holds without shortening any that begins at the same time. */
+    public static List<Edit> adding(List<Hold> more, Rows rows) {
+        Map<Long, Long> ends = new TreeMap<>();
+        more.forEach(hold -> ends.merge(hold.fromMillis, hold.untilMillis, Math::max));
+        all(rows).forEach(own -> ends.computeIfPresent(own.fromMillis, (_, end) -> Math.max(end, own.untilMillis)));
+        return ends.entrySet().stream()
+                .map(end -> new Hold(end.getKey(), end.getValue()).put())
+                .toList();
     }
 
     /**
@@ -84,7 +97,7 @@ public final class BackupHolds {
                 .join();
     }
 
-    private static List<Hold> all(Rows rows) {
+    public static List<Hold> all(Rows rows) {
         List<Hold> holds = new ArrayList<>();
         rows.scan(
                 prefix().pack(),

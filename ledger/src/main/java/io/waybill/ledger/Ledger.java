@@ -1,6 +1,7 @@
 package io.waybill.ledger;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -64,6 +65,17 @@ public interface Ledger {
     default CompletableFuture<Void> archived() {
         return CompletableFuture.completedFuture(null);
     }
+
+    /**
+     * Completes once every other cluster can see that this one deletes files that became unused before a time. Call it
+     * before a batch of deletions, and again afterwards, since a search in between may have found the files.
+     */
+    default CompletableFuture<Void> noteDeletions(long horizonMillis) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Returns once a cluster that replaces this one would learn of some holds. It may wait for storage. */
+    default void noteHolds(List<BackupHolds.Hold> holds) {}
 
     /** How far back the archive can restore the ledger, or 0 if there is none. */
     default long restorableMillis() {

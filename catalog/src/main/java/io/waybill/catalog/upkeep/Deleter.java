@@ -12,6 +12,7 @@ import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.cleanup.DeletionLocks;
@@ -171,7 +172,7 @@ final class Deleter {
     /** A restore brings back a table that had left, and expires its snapshots until it is unregistered again. */
     private boolean mayHaveLeftBeforeRestore(long tableId, String uuid, List<String> directories) {
         // In this order, since an unregister or an erasure may come in between.
-        return ledger.restoredAtMillis() != 0
+        return Gap.endOf(ledger) != 0
                 && (departures.mayConcern(uuid, directories)
                         || Dropped.hasDeparted(ledger.rows(), tableId)
                         || !Uuids.tables(ledger.rows(), uuid).contains(tableId));

@@ -210,6 +210,8 @@ public final class Janitor {
     private void collectGarbage(Predicate<TableIdentifier> owns) {
         if (owns.test(LOCKS)) {
             deleter.forgetOldLocks();
+            // For those that a later save has shortened, and those that an earlier release made.
+            ledger.noteHolds(BackupHolds.all(ledger.rows()));
             // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
             var _ = deleter.prepare();
         }

@@ -9,6 +9,7 @@ import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
@@ -54,7 +55,7 @@ import org.slf4j.LoggerFactory;
  * for it, and the {@link Janitor} gets to the tables that nobody asks for.
  *
  * <p>A search passes if every ref is whole. It then expires the {@link BrokenSnapshots}, replaces a lost metadata file, and
- * records that the table is checked, for all nodes and for good. A search that does not pass changes nothing, so the files
+ * records that the table is checked, for all nodes and until the {@link Gap} has a new epoch. A search that does not pass changes nothing, so the files
  * can still be brought back.
  */
 public final class TableChecks {
@@ -65,7 +66,6 @@ public final class TableChecks {
     private static final Duration TIME_IN_A_REQUEST = Duration.ofSeconds(5);
 
     private static final int MAX_REMEMBERED = 100_000;
-    private static final Finding CHECKED = new Finding(null);
     private static final Logger LOG = LoggerFactory.getLogger(TableChecks.class);
 
     private final Ledger ledger;
@@ -83,7 +83,7 @@ public final class TableChecks {
             .build();
 
     /** @param missingFile one that a ref lacks, or null if the table is checked */
-    private record Finding(@Nullable String missingFile) {}
+    private record Finding(long epoch, @Nullable String missingFile) {}
 
     private record Failure(long version, String missingFile) {}
 
@@ -149,7 +149,7 @@ public final class TableChecks {
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }
-        transaction.put(CheckRow.key(tableId), CheckRow.checked(ledger));
+        transaction.put(CheckRow.key(tableId), CheckRow.checked(Gap.epochOf(ledger)));
         return Outcome.done();
     }
 
@@ -183,6 +183,7 @@ public final class TableChecks {
     }
 
     private void awaitChecks(List<Changed> tables, Function<String, RuntimeException> refusal) {
+        long epoch = Gap.epochOf(ledger);
         List<CompletableFuture<Finding>> searches =
                 tables.stream().map(it -> search(it.name(), it.tableId())).toList();
         waits.whileWanted(
@@ -190,9 +191,12 @@ public final class TableChecks {
                 CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new)),
                 "the search for the files of a table that has come back. That goes on, so try again");
         for (int i = 0; i < tables.size(); i++) {
-            String missing = Parallel.await(searches.get(i)).missingFile;
-            if (missing != null) {
-                throw refusal.apply(reason(tables.get(i).name(), missing));
+            Finding finding = Parallel.await(searches.get(i));
+            if (finding.missingFile != null) {
+                throw refusal.apply(reason(tables.get(i).name(), finding.missingFile));
+            } else if (finding.epoch < epoch) {
+                throw new UnavailableException("Another cluster may have deleted files of "
+                        + tables.get(i).name() + " while they were searched. Try again");
             }
         }
     }
@@ -224,8 +228,9 @@ public final class TableChecks {
         Parallel.await(ledger.sync());
         Transaction basis = new Transaction(ledger.rows());
         var _ = basis.get(CheckRow.key(tableId));
+        Finding checked = new Finding(Gap.epochOf(ledger), null);
         if (CheckRow.isChecked(ledger, tableId)) {
-            return CHECKED;
+            return checked;
         }
         TableState table = pipeline.committed(tableId);
         if (table == null || !Objects.equals(Names.tableId(basis.get(Names.key(name))), tableId)) {
@@ -233,7 +238,7 @@ public final class TableChecks {
         }
         Failure known = failures.getIfPresent(tableId);
         if (known != null && known.version == table.head().version() && !warehouse.exists(known.missingFile)) {
-            return new Finding(known.missingFile);
+            return new Finding(checked.epoch, known.missingFile);
         }
         TableSearch search =
                 new TableSearch(warehouse, () -> !basis.conditions().stream().allMatch(it -> it.holds(ledger.rows())));
@@ -242,16 +247,17 @@ public final class TableChecks {
             if (missing != null) {
                 failures.put(tableId, new Failure(table.head().version(), missing));
                 LOG.warn("{}", MetadataJson.quote(reason(name, missing)));
-                return new Finding(missing);
+                return new Finding(checked.epoch, missing);
             }
-            return mend(name, table, search.brokenAmong(snapshots(table)), basis) ? CHECKED : null;
+            return mend(name, table, search.brokenAmong(snapshots(table)), basis, checked.epoch) ? checked : null;
         } catch (TableSearch.GaveUp _) {
             return null;
         }
     }
 
     /** Returns whether the table is now recorded as checked. */
-    private boolean mend(TableIdentifier name, TableState table, Set<Long> lackingFiles, Transaction basis) {
+    private boolean mend(
+            TableIdentifier name, TableState table, Set<Long> lackingFiles, Transaction basis, long epoch) {
         BrokenSnapshots broken = new BrokenSnapshots(snapshots(table), lackingFiles, ledger.now());
         String file = table.head().file();
         // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
@@ -267,7 +273,7 @@ public final class TableChecks {
                     mended.list(ListKind.SNAPSHOTS).size(),
                     table.list(ListKind.SNAPSHOTS).size());
         }
-        basis.put(CheckRow.key(table.id()), CheckRow.checked(ledger));
+        basis.put(CheckRow.key(table.id()), CheckRow.checked(epoch));
         return Parallel.await(ledger.propose(basis.command(null))) instanceof Verdict.Applied;
     }
 

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.raft.engine.Engine;
-import io.waybill.ledger.store.Store;
 import java.time.Duration;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -26,7 +25,7 @@ final class EarlyKeys {
     static final int MAX_KEYS = 1024;
 
     /** A key that leads by less is in the past when a restored cluster starts, since that waits this long. */
-    private static final Duration TOLERANCE = Duration.ofSeconds(2);
+    static final Duration TOLERANCE = Duration.ofSeconds(2);
 
     /** Keys that do not fit are covered by a time, before which a restored cluster refuses all. So it stays near. */
     private static final long MAX_COVER_MILLIS = Duration.ofMinutes(6).toMillis();
@@ -49,18 +48,13 @@ final class EarlyKeys {
         this.now = now;
     }
 
-    /** Has a restored store refuse the early keys of every node that has used its mark store. */
-    static void expireIn(Store restored, RaftConfig config) {
-        config.clock().sleep(TOLERANCE);
+    /** The early keys of every node that has used a mark store. */
+    static Known allIn(MarkStore storage) {
         Known all = new Known();
-        try {
-            for (MarkStore location : config.marks().locations()) {
-                location.list(FOLDER).forEach(name -> all.add(location.read(name)));
-            }
-        } catch (RuntimeException e) {
-            throw new IllegalStateException("A restored node needs storage for its first start: " + e, e);
+        for (MarkStore location : storage.locations()) {
+            location.list(FOLDER).forEach(name -> all.add(location.read(name)));
         }
-        restored.expire(all.keys, all.coveredUntil);
+        return all;
     }
 
     /** Holds back the answer about an early key until the key is in storage, or storage has failed. */
@@ -125,7 +119,7 @@ final class EarlyKeys {
         return key.getMostSignificantBits() >>> 16;
     }
 
-    private static final class Known {
+    static final class Known {
         /** In the order of their times. */
         final NavigableSet<UUID> keys = new TreeSet<>();
 

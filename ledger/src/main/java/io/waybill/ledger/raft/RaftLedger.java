@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
@@ -12,7 +13,6 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Standstills;
-import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
@@ -29,6 +29,7 @@ import io.waybill.ledger.store.Store;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -46,6 +47,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     private final DataDirectory directory;
     private final Replication replication;
+    private final LostKeys lostKeys;
 
     @VisibleForTesting
     final Store store;
@@ -54,6 +56,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         this.directory = directory;
         this.replication = replication;
         this.store = replication.store;
+        this.lostKeys = new LostKeys(store.rows(), this::append);
     }
 
     /** Opens the node's data and starts to look for its cluster. Calls made meanwhile wait, as through an election. */
@@ -86,7 +89,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         long cluster = isDrill ? DataDirectory.newDrill() : DataDirectory.newCluster();
         TakeoverFence fence = new TakeoverFence(config, () -> cluster, _ -> {});
         found(config, cluster, store -> {
-            Restore restore = new Restore(archive.storage(), config.marks(), request, fence::successorsOf);
+            Restore restore = new Restore(archive.storage(), config.marks(), request, fence);
             request.progress().accept("Restoring cluster " + restore.cluster());
             if (request.fencing() == RestoreRequest.Fencing.IF_STOPPED) {
                 fence.requireOthersStopped();
@@ -119,9 +122,18 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     @Override
     public CompletableFuture<Verdict> propose(Command command) {
-        CompletableFuture<Verdict> verdict = replication.proposer.propose(Commands.encode(command));
         Command.Claim claim = command.claim();
-        return claim == null ? verdict : replication.earlyKeys.noting(claim.key(), verdict);
+        if (claim == null) {
+            return append(command);
+        }
+        CompletableFuture<Verdict> verdict = replication.succession.isSettled()
+                ? lostKeys.propose(command, claim.key())
+                : sync().thenCompose(_ -> lostKeys.propose(command, claim.key()));
+        return replication.earlyKeys.noting(claim.key(), verdict);
+    }
+
+    private CompletableFuture<Verdict> append(Command command) {
+        return replication.proposer.propose(Commands.encode(command));
     }
 
     @Override
@@ -170,6 +182,16 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Void> noteDeletions(long horizonMillis) {
+        return replication.succession.deletions.leave(horizonMillis);
+    }
+
+    @Override
+    public void noteHolds(List<BackupHolds.Hold> holds) {
+        replication.succession.holds.leave(holds);
+    }
+
+    @Override
     public long restorableMillis() {
         return replication.archiver.retention().toMillis();
     }
@@ -190,19 +212,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     /**
-     * Makes this the one cluster that deletes files in the warehouse and, if it was restored, halts the others. Needs
-     * storage and a majority.
+     * Makes this the one cluster that deletes files in the warehouse and, if it was restored or once replaced, halts the
+     * others. Needs storage and a majority.
      *
      * @param haltRunning whether to do so even if one of the others runs
      */
     public void takeOver(boolean haltRunning) {
         await(sync());
-        boolean replacing = restoredAtMillis() != 0;
-        if (replacing && !haltRunning) {
-            replication.fence.requireOthersStopped();
-        }
-        replication.fence.shutOthersOut(replacing);
-        await(propose(Takeover.of(this)));
+        replication.succession.takeOver(this, haltRunning);
         replication.archiver.drain();
     }
 
@@ -326,9 +343,10 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         }
     }
 
-    private static void await(CompletableFuture<?> future) {
+    @CanIgnoreReturnValue
+    static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
         try {
-            future.join();
+            return future.join();
         } catch (CompletionException e) {
             Throwables.throwIfUnchecked(Throwables.getRootCause(e));
             throw e;

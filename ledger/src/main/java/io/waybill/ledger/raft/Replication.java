@@ -71,6 +71,7 @@ final class Replication implements AutoCloseable {
     final Checkups checkups;
     final Salvage salvage;
     final TakeoverFence fence;
+    final Succession succession;
     final UpgradeHold upgradeHold;
     final Archiver archiver;
 
@@ -119,6 +120,7 @@ final class Replication implements AutoCloseable {
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
         fence = new TakeoverFence(config, directory::cluster, this::halt);
+        succession = new Succession(config, directory::cluster, store, fence);
         vouching = new Vouching(config, engine, guard, marks, fence::allowsChanges);
         engine.gate().vouchUnder(vouching::note);
         marking = new Marking(config.clock(), engine, network, guard, marks, fence::requireNotReplaced);
@@ -133,7 +135,7 @@ final class Replication implements AutoCloseable {
                 readIndex,
                 leadership,
                 applyLag,
-                fence::allowsReads,
+                () -> fence.allowsReads() && succession.isSettled(),
                 leaps,
                 step -> pacer(Lane.CONTROL, step));
 
@@ -241,7 +243,7 @@ final class Replication implements AutoCloseable {
 
     private void beginRestoredLog(Checkpoints checkpoints) {
         if (store.restoredAtMillis() != 0) {
-            EarlyKeys.expireIn(store, config);
+            succession.begin();
         }
         try {
             Path draft = Files.createTempDirectory(config.directory(), "raft-");
@@ -307,6 +309,7 @@ final class Replication implements AutoCloseable {
         every(PULSE, () -> {
             engine.timeout().pulse();
             clock.advanceTo(store.timeMillis());
+            succession.pulse(ledger, leadership.termLed() != 0);
             fence.renewLeaseSoon();
             marking.pulse();
             sequencer.pulse();
@@ -329,7 +332,12 @@ final class Replication implements AutoCloseable {
 
     private @Nullable String problemWithReads() {
         String problem = problem();
-        return problem == null && !fence.allowsReads() ? Reads.NO_LEASE : problem;
+        if (problem != null) {
+            return problem;
+        } else if (!fence.allowsReads()) {
+            return Reads.NO_LEASE;
+        }
+        return succession.isSettled() ? null : Succession.UNSETTLED;
     }
 
     private @Nullable String problem() {

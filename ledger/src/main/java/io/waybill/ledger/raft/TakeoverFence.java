@@ -1,29 +1,33 @@
 package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.graph.Traverser;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.archive.Restore;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.MarkListing;
 import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,17 +37,21 @@ import org.slf4j.LoggerFactory;
  * may be started again by mistake, and would fork the tables and delete files that are live to its successor, so it
  * halts. A cluster that began later, such as a drill, only deletes nothing.
  */
-final class TakeoverFence {
+final class TakeoverFence implements Restore.Clusters {
     static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
     private static final Logger LOG = LoggerFactory.getLogger(TakeoverFence.class);
     private static final String HOLDER = "taken-over-by";
     private static final String REPLACED = "replaced/";
+    /** For each cluster, a list that gains a line whenever it is replaced. A notice names only the last, and may be deleted. */
+    private static final String SUCCESSORS = "successors/";
+
+    private static final Pattern CLUSTER = Pattern.compile("\\p{XDigit}{16}");
     private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     /** For how long storage's word lets a voter confirm changes. */
-    private static final Duration CHANGES_LAST = Duration.ofSeconds(3);
+    static final Duration CHANGES_LAST = Duration.ofSeconds(3);
     /** For how long it lets a node serve reads, and so how long a takeover lasts. All clusters must agree on it. */
-    private static final Duration READS_LAST = Duration.ofSeconds(30);
+    static final Duration READS_LAST = Duration.ofSeconds(30);
     /** An idle node writes its mark once a second. */
     private static final Duration SIGN_OF_LIFE_WAIT = Duration.ofSeconds(5);
 
@@ -135,7 +143,7 @@ final class TakeoverFence {
                         othersMarksIn(location)
                                 .map(name -> name.substring(0, name.indexOf('/')))
                                 .distinct()
-                                .forEach(other -> location.write(REPLACED + other, own));
+                                .forEach(other -> replaceIn(location, other));
                     }
                     location.write(HOLDER, own);
                 }
@@ -150,27 +158,30 @@ final class TakeoverFence {
 
     /** Halts another cluster and its successors for good, and returns once none can confirm a further change. */
     void replace(String other) {
-        // The newest goes first, since each write erases the link by which another try would find the next cluster.
         for (String each : Iterables.concat(successorsOf(other).reversed(), List.of(other))) {
-            storage.locations()
-                    .forEach(location -> location.write(REPLACED + each, Longs.toByteArray(cluster.getAsLong())));
+            storage.locations().forEach(location -> replaceIn(location, each));
         }
         clock.sleep(CHANGES_LAST);
     }
 
-    /** Asks storage for the cluster that replaced one, the one that replaced that, and so on. */
-    List<String> successorsOf(String other) {
-        SequencedSet<String> successors = new LinkedHashSet<>();
-        OptionalLong next = storage.readNumber(REPLACED + other);
-        while (next.isPresent() && successors.add(DataDirectory.name(next.getAsLong()))) {
-            next = storage.readNumber(REPLACED + successors.getLast());
-        }
-        return List.copyOf(successors);
+    @Override
+    public List<String> successorsOf(String other) {
+        Iterable<String> all = Traverser.<String>forGraph(each -> storage.locations().stream()
+                        .flatMap(location -> successorsIn(location, each).stream())
+                        .toList())
+                .breadthFirst(other);
+        return ImmutableList.copyOf(Iterables.skip(all, 1));
     }
 
-    /** Asks storage whether the cluster with an id was replaced. */
-    boolean isReplaced(String other) {
-        return storage.readNumber(REPLACED + other).isPresent();
+    @Override
+    public boolean isReplaced(String other) {
+        return storage.locations().stream()
+                .anyMatch(location -> location.readNumber(REPLACED + other).isPresent());
+    }
+
+    /** Asks storage for each time that this cluster has been replaced, whether or not that was undone. */
+    List<String> replacements() {
+        return listedSuccessorsIn(storage, DataDirectory.name(cluster.getAsLong()));
     }
 
     /** While a location does not answer, the last word stands, unless another has worse news. */
@@ -194,13 +205,42 @@ final class TakeoverFence {
         }
     }
 
+    /** The notice goes first, or the other cluster would take the longer list to mean that it is back. */
+    private void replaceIn(MarkStore location, String other) {
+        List<String> successors = successorsIn(location, other);
+        successors.add(DataDirectory.name(cluster.getAsLong()));
+        location.write(REPLACED + other, Longs.toByteArray(cluster.getAsLong()));
+        location.write(SUCCESSORS + other, String.join("\n", successors).getBytes(UTF_8));
+    }
+
+    /** Earlier releases wrote only the notice. */
+    private static List<String> successorsIn(MarkStore location, String other) {
+        List<String> successors = new ArrayList<>(listedSuccessorsIn(location, other));
+        location.readNumber(REPLACED + other).stream()
+                .mapToObj(DataDirectory::name)
+                .filter(last -> !successors.contains(last))
+                .forEach(successors::add);
+        return successors;
+    }
+
+    private static List<String> listedSuccessorsIn(MarkStore location, String other) {
+        List<String> lines = new String(requireNonNullElse(location.read(SUCCESSORS + other), new byte[0]), UTF_8)
+                .lines()
+                .toList();
+        checkState(
+                lines.stream().allMatch(CLUSTER.asMatchPredicate()),
+                "Storage sent bytes that are not the mark %s",
+                SUCCESSORS + other);
+        return lines;
+    }
+
     /** The names of other clusters' marks: the cluster, a slash and the node. */
     private Stream<String> othersMarksIn(MarkStore location) {
         String own = DataDirectory.name(cluster.getAsLong()) + "/";
         return MarkListing.backgroundMarksIn(location).stream().filter(name -> !name.startsWith(own));
     }
 
-    private Multimap<String, ByteBuffer> readOthersMarks() {
+    Multimap<String, ByteBuffer> readOthersMarks() {
         Multimap<String, ByteBuffer> marks = LinkedHashMultimap.create();
         try {
             for (MarkStore location : storage.locations()) {

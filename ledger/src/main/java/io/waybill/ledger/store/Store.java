@@ -3,6 +3,7 @@ package io.waybill.ledger.store;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.Edit;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -48,12 +49,13 @@ public final class Store extends Replica implements AutoCloseable {
         disk.use(Database::verifyChecksums);
     }
 
-    /** Has a restored store, before its log begins, refuse these unknown keys and all that are minted before a time. */
-    public synchronized void expire(Collection<UUID> keys, long untilMillis) {
+    /** Edits a restored store before its log begins, and has it refuse these unknown keys and all from before a time. */
+    public synchronized void prepare(Collection<UUID> keys, long untilMillis, List<Edit.Put> rows) {
         checkState(appliedIndex() == 0, "Only the log may change a store once it has begun");
         writes.drain();
         disk.use(database -> {
             Batch batch = new Batch();
+            rows.forEach(row -> batch.put(Space.ROWS, row.key(), row.value()));
             keys.forEach(key -> KeyRecords.expire(database, batch, key));
             Position.of(database).losingKeysUntil(untilMillis).writeTo(batch);
             database.write(batch);

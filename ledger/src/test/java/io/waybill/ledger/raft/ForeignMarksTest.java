@@ -99,6 +99,15 @@ class ForeignMarksTest {
     }
 
     @Test
+    void aSuccessorIsFoundUnderALocationThatNoLongerComesFirst() {
+        fenceOf(8, _ -> {}).replace(DataDirectory.name(OWN));
+        marks.moveToASecondLocation();
+
+        assertThat(fence.isReplaced(DataDirectory.name(OWN))).isTrue();
+        assertThat(fence.successorsOf(DataDirectory.name(OWN))).containsExactly(DataDirectory.name(8));
+    }
+
+    @Test
     void aPageIsNoEndOfATerm(@TempDir Path dir) {
         try (DataDirectory directory = DataDirectory.open(dir, new Member("n1", "127.0.0.1", 1, 2))) {
             marks.write("term-ends/" + DataDirectory.name(directory.cluster()) + "/1", PAGE);

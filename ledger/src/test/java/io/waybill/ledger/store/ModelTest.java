@@ -161,7 +161,7 @@ class ModelTest {
         Backups.restore(backup, restored);
         node = Node.open(restored);
         UUID early = Driver.key(model.now + 12 * HOUR, random);
-        node.store.expire(List.of(early), 0);
+        node.store.prepare(List.of(early), 0, List.of());
 
         Batch batch = new Batch();
         KeyRecords.expire(heap, batch, early);

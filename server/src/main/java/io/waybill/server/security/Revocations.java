@@ -9,6 +9,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Takeover;
@@ -169,7 +170,7 @@ final class Revocations {
 
     /** Whether this node's rows lack no revocation that a restore has lost. */
     boolean areRepeated() {
-        return ledger.restoredAtMillis() == 0 || Arrays.equals(ledger.rows().get(RuleRows.REPEATED), restore());
+        return Gap.endOf(ledger) == 0 || Arrays.equals(ledger.rows().get(RuleRows.REPEATED), restore());
     }
 
     /** Completes once they lack none. */
@@ -278,7 +279,8 @@ final class Revocations {
 
     /** The old cluster may revoke until the takeover, so the notices are read before that and again after it. */
     private byte[] restore() {
-        return Longs.toByteArray(Takeover.isRecorded(ledger) ? ledger.restoredAtMillis() : -ledger.restoredAtMillis());
+        long end = Gap.endOf(ledger);
+        return Longs.toByteArray(Takeover.isRecorded(ledger) ? end : -end);
     }
 
     private static Edit counted(byte[] subject, long count) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -148,6 +149,8 @@ public record DeletionLocks(Ledger ledger) {
                 .toList();
         for (int tries = 0; tries < MAX_TRIES; tries++) {
             long start = currentMillis();
+            // Before the lock, so that an archive which has the lock ends no earlier.
+            long horizon = BackupHolds.horizon(ledger);
             LockedBatch batch =
                     new LockedBatch(hash(start + " " + tries + " " + files.getFirst()), start + LEASE_MILLIS, true);
             Edit.Put running = UnfinishedDeletions.row(batch.untilMillis(), batch.id(), files);
@@ -161,12 +164,18 @@ public record DeletionLocks(Ledger ledger) {
             }
             if (propose(conditions, edits)) {
                 Deletions deletions = new Deletions(ledger, storage, start);
+                boolean isNoted = false;
                 try {
                     // A restore to the archive's end must not bring back a table that names these files.
                     Parallel.await(ledger.archived());
+                    Parallel.await(ledger.noteDeletions(horizon));
+                    isNoted = true;
                     work.accept(deletions);
                 } finally {
                     release(batch, files, deletions, new Edit.Delete(running.key()));
+                    if (isNoted) {
+                        var _ = ledger.noteDeletions(horizon);
+                    }
                 }
                 return;
             }

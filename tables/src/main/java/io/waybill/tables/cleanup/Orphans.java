@@ -11,6 +11,7 @@ import com.google.common.collect.Streams;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.Gap;
 import io.waybill.tables.cleanup.CollectorRows.Enrolment;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.MetadataFiles;
@@ -85,7 +86,7 @@ public final class Orphans {
                 .collect(Collectors.toSet());
         this.beganMillis = rows.ledger().now();
         // The files of commits that a restore has lost may be all that is left of their rows.
-        this.sinceMillis = Math.max(enrolment.sinceMillis(), rows.ledger().restoredAtMillis());
+        this.sinceMillis = Math.max(enrolment.sinceMillis(), Gap.endOf(rows.ledger()));
         // No writer could commit while the log stood still, which the horizon allows for.
         times.add(Range.openClosed(sinceMillis, Math.max(sinceMillis, BackupHolds.horizon(rows.ledger()) - ageMillis)));
         SinkCheckpoint.all(rows.ledger().rows(), table.id()).stream()

@@ -1,6 +1,7 @@
 package io.waybill.tables.state;
 
 import com.google.common.primitives.Longs;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -8,9 +9,9 @@ import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * The row that says whether a table's files have been searched since it came back. It holds the time of the restore
- * after which they were, so a restore leaves every table unchecked without writing a row. An undrop or a register writes
- * a negative number. In a cluster that was never restored, a table without the row is checked.
+ * The row that says whether a table's files have been searched since it came back. It holds the {@link Gap#epochOf epoch} in
+ * which they were, so a restore or a takeover leaves every table unchecked without writing a row. An undrop or a register
+ * writes a negative number. In a cluster that has had the warehouse to itself, a table without the row is checked.
  *
  * <p>Earlier releases wrote the bare time without having looked for data files, so only a time with a flag after it counts.
  */
@@ -23,11 +24,13 @@ public final class CheckRow {
 
     public static boolean isChecked(Ledger ledger, long tableId) {
         byte[] row = ledger.rows().get(key(tableId));
-        return row == null ? ledger.restoredAtMillis() == 0 : Arrays.equals(row, checked(ledger));
+        long epoch = Gap.epochOf(ledger);
+        return row == null ? epoch == 0 : Arrays.equals(row, checked(epoch));
     }
 
-    public static byte[] checked(Ledger ledger) {
-        return new Packer().fixed(ledger.restoredAtMillis()).flag(true).pack();
+    /** @param epoch the one in which the search began */
+    public static byte[] checked(long epoch) {
+        return new Packer().fixed(epoch).flag(true).pack();
     }
 
     /** @param sinceMillis tells this return from an earlier one, whose search must not count */
@@ -37,7 +40,7 @@ public final class CheckRow {
 
     /** False if every table is known to be checked. */
     public static boolean mayAnyBeUnchecked(Ledger ledger) {
-        return ledger.restoredAtMillis() != 0 || anyIsNegative(ledger.rows());
+        return Gap.epochOf(ledger) != 0 || anyIsNegative(ledger.rows());
     }
 
     private static boolean anyIsNegative(Rows rows) {

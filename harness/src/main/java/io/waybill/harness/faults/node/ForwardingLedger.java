@@ -1,10 +1,12 @@
 package io.waybill.harness.faults.node;
 
+import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -61,6 +63,16 @@ class ForwardingLedger implements Ledger {
     @Override
     public CompletableFuture<Void> archived() {
         return real.archived();
+    }
+
+    @Override
+    public CompletableFuture<Void> noteDeletions(long horizonMillis) {
+        return real.noteDeletions(horizonMillis);
+    }
+
+    @Override
+    public void noteHolds(List<BackupHolds.Hold> holds) {
+        real.noteHolds(holds);
     }
 
     @Override

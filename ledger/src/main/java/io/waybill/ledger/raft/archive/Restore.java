@@ -8,6 +8,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.raft.DeletionMarks;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.archive.Piece.Segment;
 import io.waybill.ledger.raft.flow.PackedRounds;
@@ -39,6 +40,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restore {
 
+    /** How a refusal for lack of files ends. */
+    public static final String BY_A_DRILL = "To go back all the same, stop the old cluster, restore with --drill,"
+            + " see which tables load, and then take over";
+
     private static final int READS_AT_ONCE = 32;
     private static final int WRITE_ENTRIES = 4096;
 
@@ -46,6 +51,7 @@ public final class Restore {
     private final MarkStore marks;
     private final List<String> successors;
     private final boolean isDrill;
+    private final boolean isNamed;
     private final long untilMillis;
     private final Consumer<String> progress;
     private final RateLimiter reports = RateLimiter.create(0.5);
@@ -61,18 +67,23 @@ public final class Restore {
         void restored(Rows rows, long timeMillis);
     }
 
-    /**
-     * Plans the restore, and refuses a gap, a lost end or too early a time before anything is downloaded.
-     *
-     * @param successorsOf finds the clusters that have replaced the one with an id, one after the other
-     */
-    public Restore(
-            MarkStore storage, MarkStore marks, RestoreRequest request, Function<String, List<String>> successorsOf) {
+    /** What the warehouse records of the clusters that have used it. Each call asks storage. */
+    public interface Clusters {
+
+        /** Whether the cluster with an id is fenced. */
+        boolean isReplaced(String cluster);
+
+        /** The clusters that have ever replaced it, those that replaced them, and so on. */
+        List<String> successorsOf(String cluster);
+    }
+
+    /** Plans the restore, and refuses a gap, a lost end or too early a time before anything is downloaded. */
+    public Restore(MarkStore storage, MarkStore marks, RestoreRequest request, Clusters clusters) {
         Instant until = request.until();
-        this.archive =
-                choose(storage, request.cluster(), id -> !successorsOf.apply(id).isEmpty());
-        this.successors = successorsOf.apply(archive.cluster());
+        this.archive = choose(storage, request.cluster(), clusters::isReplaced);
+        this.successors = clusters.successorsOf(archive.cluster());
         this.isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
+        this.isNamed = request.cluster() != null;
         this.untilMillis = until == null ? Long.MAX_VALUE : until.toEpochMilli();
         this.progress = request.progress();
         this.marks = marks;
@@ -92,7 +103,11 @@ public final class Restore {
     public void into(Path directory, Runnable fence, Observer observer) {
         Backups.restore(directory, this::download, store -> {
             replay(store);
+            requireLogBegun(store);
             requireFilesKept(); // A cluster that still runs has gone on deleting.
+            if (!isDrill) {
+                DeletionMarks.requireFilesKept(marks, store, pointMillis());
+            }
             fence.run();
             chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
@@ -104,7 +119,30 @@ public final class Restore {
         });
     }
 
-    /** Otherwise it would fence a sound cluster for one whose tables lack files. A drill fences nobody, and shows which do. */
+    private long pointMillis() {
+        return Math.min(untilMillis, chain.endMillis());
+    }
+
+    /** A restored cluster's first checkpoint bears its restore point's time, but another cluster served after that. */
+    private void requireLogBegun(Store store) {
+        if (!isNamed
+                && store.appliedIndex() == 0
+                && untilMillis != Long.MAX_VALUE
+                && untilMillis > store.appliedMillis()) {
+            throw new IllegalArgumentException(
+                    "Cluster %s was restored to %s, and had not begun by %s. Name the one that it replaced with --cluster: %s"
+                            .formatted(
+                                    cluster(),
+                                    Instant.ofEpochMilli(store.appliedMillis()),
+                                    Instant.ofEpochMilli(untilMillis),
+                                    Lists.transform(Archive.allIn(archive.storage()), Restore::describe)));
+        }
+    }
+
+    /**
+     * Otherwise it would fence a sound cluster for one whose tables lack files. A drill fences nobody, and shows which do.
+     * This needs no download, and covers clusters of earlier releases, which left no {@link DeletionMarks}.
+     */
     private void requireFilesKept() {
         if (isDrill) {
             return;
@@ -114,20 +152,18 @@ public final class Restore {
                 .filter(receipt -> untilMillis < receipt.piece().timeMillis())
                 .ifPresent(receipt -> requireFilesKept(cluster(), receipt, untilMillis));
         for (String successor : successors) {
-            Receipts.last(marks, successor)
-                    .ifPresent(
-                            receipt -> requireFilesKept(successor, receipt, Math.min(untilMillis, chain.endMillis())));
+            Receipts.last(marks, successor).ifPresent(receipt -> requireFilesKept(successor, receipt, pointMillis()));
         }
     }
 
     private static void requireFilesKept(String cluster, Receipts.Receipt receipt, long pointMillis) {
         checkArgument(
                 pointMillis >= receipt.filesKeptFromMillis(),
-                "Tables may lack files at %s. By its archive.retention, cluster %s has kept them only from %s on."
-                        + " To go back all the same, restore with --drill, see which tables load, and then take over",
+                "Tables may lack files at %s. By its archive.retention, cluster %s has kept them only from %s on. %s",
                 Instant.ofEpochMilli(pointMillis),
                 cluster,
-                Instant.ofEpochMilli(receipt.filesKeptFromMillis()));
+                Instant.ofEpochMilli(receipt.filesKeptFromMillis()),
+                BY_A_DRILL);
     }
 
     /**

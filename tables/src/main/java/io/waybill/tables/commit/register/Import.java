@@ -3,6 +3,7 @@ package io.waybill.tables.commit.register;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Gap;
 import io.waybill.protocol.TableUuids;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.DeletionLocks;
@@ -62,6 +63,7 @@ public final class Import implements Change {
     private final DeletionLocks locks;
     private final List<SnapshotInfo> snapshots;
     private final boolean repaired;
+    private final long epoch;
     private final BooleanSupplier isOutOfTime;
     private final Once<Optional<Set<Long>>> lackingFiles = new Once<>(this::search);
     private @Nullable Once<ImportedFiles> files;
@@ -83,6 +85,7 @@ public final class Import implements Change {
         this.repaired = repaired;
         this.warehouse = warehouse;
         this.locks = locks;
+        this.epoch = Gap.epochOf(locks.ledger());
         this.snapshots = parentsFirst(metadata);
     }
 
@@ -161,8 +164,8 @@ public final class Import implements Change {
         originals.forEach(original -> RunHandover.takeReceipts(draft.lineage(), original));
         if (lackingFiles.get().isEmpty() || !isMended) {
             draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.unchecked(draft.nowMillis()));
-        } else if (locks.ledger().restoredAtMillis() != 0) {
-            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(locks.ledger()));
+        } else if (epoch != 0) {
+            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(epoch));
         }
         if (file != null && differs) {
             draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));

@@ -1,0 +1,102 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.SharedWarehouse.BRIEF;
+import static io.waybill.catalog.SharedWarehouse.LONG;
+import static io.waybill.catalog.SharedWarehouse.OFF;
+import static io.waybill.catalog.SharedWarehouse.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.catalog.SharedWarehouse.Cluster;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A cluster serves no table whose files another cluster has deleted since it was searched. */
+class FilesAfterATakeoverTest extends OnASharedWarehouse {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDrillThatTakesOverSearchesAgain(boolean oldClusterLeavesNoMarks) {
+        Cluster old = warehouse.found(BRIEF);
+        Cluster drill = warehouse.restore(null, null, Fencing.NONE, BRIEF).start();
+        assertThat(drill.load().status()).isEqualTo(200);
+        drill.stop();
+        old.overwrite();
+        old.collect();
+        if (oldClusterLeavesNoMarks) {
+            old.stop();
+            warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
+        }
+
+        drill.start().takeOver(true);
+
+        assertLacksAFile(drill.load());
+    }
+
+    @Test
+    void aDrillStopsServingATableOnceTheLiveClusterHasDeletedItsFile() {
+        Cluster live = warehouse.found(BRIEF);
+        Cluster drill = warehouse.restore(null, null, Fencing.NONE, BRIEF).start();
+        assertThat(drill.load().status()).isEqualTo(200);
+
+        live.overwrite();
+        live.collect();
+
+        await().untilAsserted(() -> assertLacksAFile(drill.load()));
+    }
+
+    @Test
+    void aClusterThatComesBackSearchesBeforeItServes() {
+        Cluster old = warehouse.found(LONG);
+        old.stop();
+        Cluster successor =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
+        successor.takeOver(false);
+        successor.overwrite();
+        successor.collect();
+        successor.stop();
+
+        old.comeBack();
+        assertLacksAFile(old.load());
+        old.takeOver(false);
+        assertLacksAFile(old.load());
+    }
+
+    @Test
+    void aClusterThatComesBackSparesTheFilesOfATableThatLeftItsSuccessor() {
+        Cluster old = warehouse.found(BRIEF);
+        old.stop();
+        Cluster successor =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
+        assertThat(successor.serve().send(Operation.UNREGISTER_TABLE, "t", "").status())
+                .isEqualTo(200);
+        successor.stop();
+        Set<String> takenAlong = Set.copyOf(warehouse.client.files);
+
+        old.comeBack();
+        old.takeOver(false);
+        old.overwrite();
+        old.collect();
+
+        assertThat(warehouse.client.files).containsAll(takenAlong);
+    }
+
+    @Test
+    void aTakeoverByTheRunbookRepeatsNoSearchAndRefusesNoKey() {
+        Cluster old = warehouse.found(LONG);
+        old.stop();
+        Cluster restored =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, LONG).start();
+        assertThat(restored.load().status()).isEqualTo(200);
+        restored.collect();
+        Request unsent = newAppend();
+
+        restored.takeOver(false);
+
+        warehouse.client.reads.clear();
+        assertThat(restored.load().status()).isEqualTo(200);
+        assertThat(warehouse.client.reads).noneMatch(file -> file.endsWith(".parquet"));
+        assertThat(restored.send(unsent).status()).isEqualTo(200);
+    }
+}

@@ -1,0 +1,70 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.SharedWarehouse.LONG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.catalog.SharedWarehouse.Cluster;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import io.waybill.protocol.Keys;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** A key that another cluster may have decided gets no second outcome. */
+class KeysAfterATakeoverTest extends OnASharedWarehouse {
+    @Test
+    void theKeysOfAClusterThatRanOnAreRefusedFromTheMomentThatItHalts() {
+        Cluster old = warehouse.found(LONG);
+        Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
+        Request own = newAppend();
+        String outcome =
+                TestCatalog.json(next.send(own)).required("snapshot-id").asText();
+        List<Request> lost = landOn(old);
+        List<Integer> atTheNotice = new ArrayList<>();
+        warehouse.marks.beforeWrite = name -> {
+            if (name.startsWith("replaced/")) {
+                lost.forEach(request -> atTheNotice.add(next.send(request).status()));
+            }
+        };
+
+        next.takeOver(true);
+
+        assertThat(lost).map(request -> next.send(request).status()).containsOnly(422);
+        assertThat(atTheNotice).containsOnly(422);
+        assertThat(TestCatalog.json(next.send(own)).path("snapshot-id").asText())
+                .isEqualTo(outcome);
+        landOn(next);
+    }
+
+    @Test
+    void aClusterThatComesBackRefusesItsSuccessorsKeys() {
+        Cluster old = warehouse.found(LONG);
+        old.stop();
+        Cluster successor =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, LONG).start();
+        List<Request> lost = landOn(successor);
+        successor.stop();
+
+        old.comeBack();
+
+        assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+        old.takeOver(false);
+        assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+        landOn(old);
+    }
+
+    /** One key has a time that the ledger's has certainly not passed, and one is dated far ahead. */
+    private List<Request> landOn(Cluster cluster) {
+        return new ArrayList<>(List.of(landOn(cluster, Duration.ofSeconds(1)), landOn(cluster, Duration.ofMinutes(4))));
+    }
+
+    private Request landOn(Cluster cluster, Duration lead) {
+        cluster.catchUp();
+        Request append = appendUnder(
+                Keys.mint(cluster.ledger.now() + lead.toMillis(), new Random()).toString());
+        assertThat(cluster.send(append).status()).isEqualTo(200);
+        return append;
+    }
+}
