@@ -61,6 +61,10 @@ final class Intent {
         parts.add(digests -> BuiltSteps.addTo(digests, uuid(), updates));
     }
 
+    List<Long> ownSnapshots() {
+        return ownSnapshots;
+    }
+
     /** Notes the snapshots among what the transaction has done so far. */
     void noteOwn(List<MetadataUpdate> updates) {
         for (MetadataUpdate update : updates) {

@@ -49,6 +49,7 @@ final class KeyedTransaction extends TransactionGuard {
             expiries.add(files);
             step = type.cast(files.takeOver(expiry));
         }
+        var copied = new CopiedRows();
         return Intercepted.of(type, step, (method, arguments, proceed) -> {
             commit.beforeCall(table.sender, intent, method);
             if (method.equals("removeStatistics") || method.equals("removePartitionStatistics")) {
@@ -57,7 +58,9 @@ final class KeyedTransaction extends TransactionGuard {
                 ops.paged.mention(arguments);
             }
             update.note(method, arguments);
-            return commit.step(table.sender, intent, () -> ops.watch(proceed));
+            copied.note(method, arguments);
+            Supplier<@Nullable Object> call = method.equals("commit") ? () -> ops.commitStep(copied, proceed) : proceed;
+            return commit.step(table.sender, intent, () -> ops.watch(call));
         });
     }
 

@@ -44,7 +44,9 @@ final class StandardUpdate implements Intercepted.Interceptor {
     private final Intent intent;
     private final Step noted;
     private final OwnDeletionVectors vectors = new OwnDeletionVectors();
+    private final CopiedRows copied = new CopiedRows();
     private final UpdateChecks checks;
+    private final Operations ops;
     private @Nullable OwnersValidation validation;
     private @Nullable RowDelta rowDelta;
     private boolean rebase;
@@ -56,6 +58,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
         this.intent = intent;
         this.noted = intent.add(type, commit);
         this.checks = new UpdateChecks(type);
+        this.ops = Operations.of(table, commit, this::withTerms, view);
         this.rebase = type == AppendFiles.class || type == RewriteFiles.class;
     }
 
@@ -63,7 +66,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
             Class<T> type, RemoteTable table, Commit commit, Function<TableOperations, T> factory) {
         Intent intent = Intent.ofUpdate(table);
         var watcher = commit.step(table.sender, intent, () -> new StandardUpdate(type, table, commit, intent));
-        T update = factory.apply(Operations.of(table, commit, watcher::withTerms, watcher.view));
+        T update = factory.apply(watcher.ops);
         watcher.validation = new OwnersValidation(
                 update, watcher.checks, table.sender.policy().retriesConflicts());
         watcher.rowDelta = update instanceof RowDelta delta ? delta : null;
@@ -85,6 +88,7 @@ final class StandardUpdate implements Intercepted.Interceptor {
         rebase &= REBASABLE.contains(method);
         noted.note(method, arguments);
         vectors.note(method, arguments);
+        copied.note(method, arguments);
         if (!method.equals("commit")) {
             return commit.step(table.sender, intent, proceed);
         }
@@ -108,6 +112,9 @@ final class StandardUpdate implements Intercepted.Interceptor {
     /** The header of a commit with checks says "false", since that is all that a node of an earlier release goes by. */
     private Call withTerms(Call call, TableMetadata base) {
         OwnersValidation byOwner = requireNonNull(validation);
+        if (!byOwner.hasSkipped()) {
+            copied.validate(ops, base);
+        }
         // A compaction that Iceberg has validated needs no checks, and any release rebases it without them.
         if (rebase && !byOwner.hasSkipped()) {
             byOwner.endTry();

@@ -1,5 +1,6 @@
 package io.waybill.client;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
@@ -18,6 +19,7 @@ final class TransactionOperations implements TableOperations {
     private final Operations ops;
     private final Commit commit;
     private final Intent intent;
+    private final List<CopiedRows> copies = new ArrayList<>();
     private @Nullable TableMetadata base;
     private @Nullable Version begun;
     private int updatesSeen;
@@ -42,6 +44,16 @@ final class TransactionOperations implements TableOperations {
     /** Whether this very build landed. */
     boolean wasApplied() {
         return applied;
+    }
+
+    /** Ends a step. As with Iceberg's own checks, the rows that it copies are validated now, and again on each newer base. */
+    @Nullable
+    Object commitStep(CopiedRows copied, Supplier<@Nullable Object> call) {
+        copied.beginIn(current(), intent.ownSnapshots());
+        copied.validate(this, current());
+        Object result = call.get();
+        copies.add(copied);
+        return result;
     }
 
     /** Runs a call that the guard has seen. A step that ends outside any was made on the transaction's own operations. */
@@ -91,6 +103,9 @@ final class TransactionOperations implements TableOperations {
 
     @Override
     public void commit(TableMetadata from, TableMetadata to) {
+        if (applyingAgain) {
+            copies.forEach(step -> step.validate(this, from));
+        }
         applyingAgain = false;
         sent = true;
         if (!commit.hasLanded()) {

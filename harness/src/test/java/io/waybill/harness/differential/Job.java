@@ -278,7 +278,8 @@ final class Job {
     private RowDelta checkedRowDelta(Scanned file) {
         Row row = any(file.rows());
         RowDelta delta = onBranch(table().newRowDelta()).validateFromSnapshot(head().snapshotId());
-        switch (random.nextInt(6)) {
+        int way = random.nextInt(6);
+        switch (way) {
             case 0 -> delta.addDeletes(rows.deleteByKey(file, row));
             case 1 -> delta.removeRows(file.file());
             default -> {
@@ -289,20 +290,23 @@ final class Job {
                 }
             }
         }
-        maybe(() -> write(List.of(newRow(row.id()))).forEach(delta::addRows));
+        boolean addsRows = maybe(() -> write(List.of(newRow(row.id()))).forEach(delta::addRows));
         if (random.nextInt(4) > 0) {
             delta.conflictDetectionFilter(filterOver(file, row));
         }
         maybe(delta::validateDeletedFiles);
         maybe(delta::validateNoConflictingDataFiles);
-        maybe(delta::validateNoConflictingDeleteFiles);
+        if (maybe(delta::validateNoConflictingDeleteFiles) && addsRows && way == 1) {
+            mend(delta, file);
+        }
         return delta;
     }
 
     private OverwriteFiles checkedOverwrite(Scanned file) {
         Row row = any(file.rows());
         OverwriteFiles overwrite = onBranch(table().newOverwrite()).validateFromSnapshot(head().snapshotId());
-        if (random.nextInt(3) == 0) {
+        boolean isByFilter = random.nextInt(3) == 0;
+        if (isByFilter) {
             overwrite.overwriteByRowFilter(random.nextBoolean() ? idsOf(file) : partOf(row));
         } else {
             overwrite.deleteFile(file.file());
@@ -312,7 +316,9 @@ final class Job {
             overwrite.conflictDetectionFilter(filterOver(file, row));
         }
         maybe(overwrite::validateNoConflictingData);
-        maybe(overwrite::validateNoConflictingDeletes);
+        if (maybe(overwrite::validateNoConflictingDeletes) && !isByFilter) {
+            mend(overwrite, file);
+        }
         return overwrite;
     }
 
@@ -338,10 +344,19 @@ final class Job {
         return Expressions.equal("part", Math.floorMod(row.id(), 3));
     }
 
-    private void maybe(Runnable option) {
-        if (random.nextBoolean()) {
+    /** Waybill gets the library's faulty checks, and must come to the verdict of sound ones. */
+    private void mend(SnapshotUpdate<?> statement, Scanned copied) {
+        if (onReference) {
+            MendedStatements.mindAllDeletes(statement, table(), head().snapshotId(), copied.file());
+        }
+    }
+
+    private boolean maybe(Runnable option) {
+        boolean isTaken = random.nextBoolean();
+        if (isTaken) {
             option.run();
         }
+        return isTaken;
     }
 
     private PendingUpdate<?> compact(List<Scanned> files) {

@@ -100,6 +100,7 @@ final class Rules {
         }
         if (checks.wants(NO_CONFLICTING_DELETES)) {
             noNewDeletes(read);
+            noNewDeletesForRemovedFiles(read, true);
         }
         if (!vectorTargets.isEmpty()) {
             rules.add(Rule.refusing(DELETES_ADDED, read, "Found concurrently added DV")
@@ -126,7 +127,9 @@ final class Rules {
     private void noNewDeletesForRemovedFiles(FileFilter read, boolean mindsEqualityDeletes) {
         if (!removedData.isEmpty()) {
             DeleteTargets targets = new DeleteTargets(table, removedData);
-            rules.add(Rule.refusing(DELETES_ADDED, read, "Cannot commit, found new delete for replaced data file")
+            // Iceberg looks only within the filter, though the new files copy the rows outside it too.
+            FileFilter copied = addedData.isEmpty() ? read : FileFilter.all();
+            rules.add(Rule.refusing(DELETES_ADDED, copied, "Cannot commit, found new delete for replaced data file")
                     .only(deletes -> mindsEqualityDeletes || deletes.content() != FileContent.EQUALITY_DELETES)
                     .only(deletes -> targets.areReachedBy((DeleteFile) deletes)));
         }

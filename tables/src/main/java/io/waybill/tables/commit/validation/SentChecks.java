@@ -85,7 +85,7 @@ public record SentChecks(
 
     /** Whether it copies rows, so that its new files hold them as they were and would undo a later delete. */
     boolean comparesRemovedFiles() {
-        return (kind == Kind.OVERWRITE || kind == Kind.REWRITE)
+        return (kind == Kind.OVERWRITE || kind == Kind.REWRITE || kind == Kind.ROW_DELTA)
                 && rowFilter == null
                 && wants(Option.NO_CONFLICTING_DELETES);
     }
