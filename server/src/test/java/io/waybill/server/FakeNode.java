@@ -32,6 +32,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -68,10 +69,13 @@ final class FakeNode implements Messenger, AutoCloseable {
     volatile boolean hasLeader = true;
     /** Each read from the ledger then succeeds only once it has been given up for the next. */
     volatile boolean behind;
+    /** The same then holds for each of its pings. */
+    volatile boolean farAway;
 
     private volatile CompletableFuture<Void> lastSync = new CompletableFuture<>();
 
     private final Map<String, FakeNode> members;
+    private final Map<String, CompletableFuture<Void>> lastPings = new ConcurrentHashMap<>();
     private final Map<Kind, Function<byte[], CompletableFuture<byte[]>>> handlers = new ConcurrentHashMap<>();
     private final CompletableFuture<byte[]> hungUp = new CompletableFuture<>();
     private final Vertx vertx;
@@ -147,9 +151,8 @@ final class FakeNode implements Messenger, AutoCloseable {
         if (peer.hungUp.isDone() || peer.silent) {
             return peer.hungUp.copy();
         }
-        return peer.handlers
-                .get(kind)
-                .apply(message)
+        return arrivalAt(member, kind)
+                .thenCompose(_ -> peer.handlers.get(kind).apply(message))
                 .thenApplyAsync(
                         reply -> {
                             peer.beforeAnswering.accept(kind);
@@ -160,6 +163,15 @@ final class FakeNode implements Messenger, AutoCloseable {
                     answerBytes.put(kind, reply.length);
                     return reply;
                 });
+    }
+
+    private CompletableFuture<Void> arrivalAt(String member, Kind kind) {
+        if (!farAway || kind != Kind.PING) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> arrival = new CompletableFuture<>();
+        Optional.ofNullable(lastPings.put(member, arrival)).ifPresent(earlier -> earlier.complete(null));
+        return arrival;
     }
 
     CompletableFuture<HttpResponse<byte[]>> start(String method, String path, byte[] body, String... headers) {

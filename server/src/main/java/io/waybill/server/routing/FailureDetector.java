@@ -78,6 +78,11 @@ final class FailureDetector {
         return state;
     }
 
+    /** Whether it counts as gone, and is not merely so far away that its answers come late. */
+    boolean isOutOfReach() {
+        return state == State.GONE && ticksSinceLateAnswer.get() >= LAG_PATIENCE;
+    }
+
     boolean hasLaggedLately() {
         return ticksSinceLag < LAG_MEMORY;
     }

@@ -8,7 +8,6 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Topology;
 import io.waybill.server.routing.FailureDetector.State;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -241,7 +240,10 @@ public final class Liveness implements AutoCloseable {
             LOG.info("Tables are now owned by {}", judged);
             live = Set.copyOf(judged);
         }
-        releaseWaiting(2 * Collections.frequency(states.values(), State.GONE) >= states.size());
+        long outOfReach = detectors.values().stream()
+                .filter(FailureDetector::isOutOfReach)
+                .count();
+        releaseWaiting(2 * outOfReach >= detectors.size());
         handOverIfSlow();
     }
 
