@@ -14,6 +14,7 @@ import io.waybill.ledger.Unpacker;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One message between nodes.
@@ -33,6 +34,9 @@ public record Frame(int code, long call, long cluster, String from, String to, b
 
     private static final int FORMAT = 4;
     private static final int MAX_BYTES = 1 << 30;
+    private static final int PREAMBLE_BYTES = 21;
+    private static final byte[] EMPTY = {};
+    private static final String DAMAGED = "A message was damaged on its way";
 
     Frame reply(int outcome, byte[] answer) {
         return new Frame(outcome, call, cluster, to, from, answer);
@@ -42,7 +46,18 @@ public record Frame(int code, long call, long cluster, String from, String to, b
         // Frames that are sent together share a system call.
         pipeline.addLast(
                 new FlushConsolidationHandler(FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-        pipeline.addLast(new LengthFieldBasedFrameDecoder(MAX_BYTES, 0, 4, 0, 4), new Decoder(), new Encoder());
+        pipeline.addLast(new Splitter(), new Decoder(), new Encoder());
+    }
+
+    private byte[] head() {
+        return new Packer()
+                .tag(FORMAT)
+                .tag(code)
+                .number(call)
+                .fixed(cluster)
+                .text(from)
+                .text(to)
+                .pack();
     }
 
     private static int checksum(ByteBuffer bytes) {
@@ -54,18 +69,54 @@ public record Frame(int code, long call, long cluster, String from, String to, b
     private static final class Encoder extends MessageToByteEncoder<Frame> {
         @Override
         protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
-            byte[] head = new Packer()
-                    .tag(FORMAT)
-                    .tag(frame.code)
-                    .number(frame.call)
-                    .fixed(frame.cluster)
-                    .text(frame.from)
-                    .text(frame.to)
-                    .pack();
-            int length = head.length + frame.body.length;
-            out.ensureWritable(length + 2 * Integer.BYTES);
-            out.writeInt(length + Integer.BYTES).writeBytes(head).writeBytes(frame.body);
-            out.writeInt(checksum(out.nioBuffer(Integer.BYTES, length)));
+            byte[] head = frame.head();
+            int length = head.length + frame.body.length + Integer.BYTES;
+            out.ensureWritable(PREAMBLE_BYTES + Integer.BYTES + length);
+            write(new Frame(PROBE, NO_REPLY, length, "", "", EMPTY).head(), EMPTY, out);
+            write(head, frame.body, out);
+        }
+
+        private static void write(byte[] head, byte[] body, ByteBuf out) {
+            int length = head.length + body.length;
+            out.writeInt(length + Integer.BYTES).writeBytes(head).writeBytes(body);
+            out.writeInt(checksum(out.nioBuffer(out.writerIndex() - length, length)));
+        }
+    }
+
+    /**
+     * A frame's checksum comes too late for its length: with a bit flipped there, the receiver would take all later frames
+     * for the rest of this one. So a <i>preamble</i> gives the length first, under a checksum of its own. It has the form
+     * of a probe, with the length for a cluster, so that releases up to 60f72f1d pass over it. Those send none.
+     */
+    private static final class Splitter extends LengthFieldBasedFrameDecoder {
+        private static final int LENGTH_AT = 7;
+        private static final int CHECKSUM_AT = PREAMBLE_BYTES - Integer.BYTES;
+
+        Splitter() {
+            super(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+        }
+
+        @Override
+        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+            if (in.readableBytes() < PREAMBLE_BYTES) {
+                boolean mayBePreamble =
+                        in.readableBytes() < Integer.BYTES || in.getInt(in.readerIndex()) == CHECKSUM_AT;
+                return mayBePreamble ? null : super.decode(context, in);
+            }
+            ByteBuf next = in.slice();
+            boolean nameless = next.getShort(LENGTH_AT + Long.BYTES) == 0;
+            if (nameless
+                    && checksum(next.nioBuffer(Integer.BYTES, CHECKSUM_AT - Integer.BYTES))
+                            == next.getInt(CHECKSUM_AT)) {
+                if (in.readableBytes() < 2 * PREAMBLE_BYTES) {
+                    return null;
+                }
+                checkState(
+                        next.getInt(0) == CHECKSUM_AT && next.getLong(LENGTH_AT) == next.getInt(PREAMBLE_BYTES),
+                        DAMAGED);
+                in.skipBytes(PREAMBLE_BYTES);
+            }
+            return super.decode(context, in);
         }
     }
 
@@ -79,7 +130,7 @@ public record Frame(int code, long call, long cluster, String from, String to, b
                 throw new IllegalStateException(
                         "It speaks format %d, but this version of Waybill speaks format %d".formatted(format, FORMAT));
             }
-            checkState(checksum(content.nioBuffer()) == bytes.readInt(), "A message was damaged on its way");
+            checkState(checksum(content.nioBuffer()) == bytes.readInt(), DAMAGED);
             out.add(new Frame(in.tag(), in.number(), in.fixed(), in.text(), in.text(), in.rest()));
         }
     }
