@@ -60,7 +60,7 @@ class FaultsTest {
                 .contains(broken);
     }
 
-    private static Report run(ClusterPlan plan, List<Fault> faults) {
+    static Report run(ClusterPlan plan, List<Fault> faults) {
         try (LocalCluster cluster = plan.start()) {
             return new FaultRun(1, RATE, new PrintWriter(System.out, true, System.out.charset()))
                     .inflict(cluster, faults);

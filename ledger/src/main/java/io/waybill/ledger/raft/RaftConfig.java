@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategyFactory;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
+import io.waybill.ledger.raft.net.PacketFilter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class RaftConfig {
     private boolean marksEveryCommit = true;
     private @Nullable Supplier<MutualTls> tls;
     private @Nullable ArchiveConfig archive;
+    private @Nullable PacketFilter packetFilter;
 
     /**
      * @param founders the first voters, who must all be up for a new cluster to begin. A node that is not among them
@@ -61,6 +63,12 @@ public final class RaftConfig {
     /** Whether requests and replies may go to the node with an id. */
     public RaftConfig mayReach(Predicate<String> value) {
         mayReach = value;
+        return this;
+    }
+
+    /** Loses packets. It is here for the fault tests. */
+    public RaftConfig packetFilter(PacketFilter value) {
+        packetFilter = value;
         return this;
     }
 
@@ -197,6 +205,10 @@ public final class RaftConfig {
 
     public long checkpointBytes() {
         return checkpointBytes;
+    }
+
+    public @Nullable PacketFilter packetFilter() {
+        return packetFilter;
     }
 
     public boolean marksEveryCommit() {

@@ -143,7 +143,7 @@ final class Replication implements AutoCloseable {
         applier = new Applier(store, sequencer, proposer, reads, digests, applyLag);
         elections = new Elections(config.self(), engine, network, guard, leadership, applyLag);
         messenger = new NetworkMessenger(
-                engine, network, new Dispatcher(config, directory::cluster, elections::leaderGone));
+                engine, leadership, network, new Dispatcher(config, network, elections::leaderGone));
         membership = new Membership(config, engine, network, leadership);
         earlyKeys = new EarlyKeys(
                 config, () -> clock.isSet() ? clock.now() : config.clock().wallMillis());
@@ -282,6 +282,8 @@ final class Replication implements AutoCloseable {
         sequencer.serve(dispatcher);
         readIndex.serve(dispatcher);
         digests.serve(dispatcher);
+        network.reachability().serve(dispatcher);
+        messenger.serveAsRelay();
 
         surveyor.serve(dispatcher, vouching, () -> problem() == null);
         archiver.start(ledger, dispatcher, fence::isReplaced);
@@ -311,6 +313,7 @@ final class Replication implements AutoCloseable {
             clock.advanceTo(store.timeMillis());
             succession.pulse(ledger, leadership.termLed() != 0);
             fence.renewLeaseSoon();
+            network.reachability().pulse(engine.roster());
             marking.pulse();
             sequencer.pulse();
             proposer.pulse();
@@ -342,18 +345,19 @@ final class Replication implements AutoCloseable {
 
     private @Nullable String problem() {
         String reason = stopped.get();
+        Member leader = leadership.leaderInTouch();
         if (reason != null) {
             return reason;
         } else if (!guard.isTrusted()) {
             return guard.doubt();
-        } else if (leadership.leaderInTouch() == null) {
+        } else if (leader == null) {
             return "It is not in touch with a leader";
         } else if (sequencer.awaitsFirstDate()) {
             return "Its log begins once the voters' clocks and storage's agree";
         } else if (applyLag.isLong() || (store.restoredAtMillis() != 0 && store.appliedIndex() == 0)) {
             return "It is catching up";
         }
-        return null;
+        return network.reachability().problemUnder(leader);
     }
 
     private void halt(String cause) {

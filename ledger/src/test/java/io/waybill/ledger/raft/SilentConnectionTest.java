@@ -23,7 +23,7 @@ class SilentConnectionTest {
         try (Network network = new Network(config, () -> 7)) {
             CompletableFuture<byte[]> work = new CompletableFuture<>();
             List<Topic> quick = List.of(Topic.APPEND, Topic.REQUEST);
-            Dispatcher dispatcher = new Dispatcher(config, () -> 7, _ -> {});
+            Dispatcher dispatcher = new Dispatcher(config, network, _ -> {});
             dispatcher.answer(Topic.INSTALL, (_, _) -> work);
             quick.forEach(topic -> dispatcher.hear(topic, (_, _) -> {}));
             network.listen(dispatcher, _ -> true);

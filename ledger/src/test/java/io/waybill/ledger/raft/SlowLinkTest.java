@@ -33,7 +33,7 @@ class SlowLinkTest {
         Member node = new Member("a", "127.0.0.1", TestCluster.freePort(), TestCluster.freePort());
         RaftConfig config = new RaftConfig(node, List.of(node), root, new TestCluster.MemoryMarks());
         try (Network network = new Network(config, () -> CLUSTER)) {
-            Dispatcher leader = new Dispatcher(config, () -> CLUSTER, _ -> {});
+            Dispatcher leader = new Dispatcher(config, network, _ -> {});
             leader.answer(Topic.FILE, (_, request) -> sendSlowly(GetFileRequest.parseFrom(request)));
             network.listen(leader, _ -> true);
             RaftCalls follower = new RaftCalls();

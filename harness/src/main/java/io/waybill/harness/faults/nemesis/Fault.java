@@ -29,6 +29,9 @@ public enum Fault {
     LONG_PARTITION,
     ONE_WAY_PARTITION,
     BROKEN_LINK,
+    FOLLOWERS_APART,
+    FIREWALLED_LEADER,
+    WRONG_MTU,
     FLAPPING,
     LOST_REPLIES,
     BLOB_ERRORS,
@@ -77,6 +80,9 @@ public enum Fault {
             case LONG_PARTITION -> NetworkFaults.longPartition(stage);
             case ONE_WAY_PARTITION -> NetworkFaults.oneWay(stage);
             case BROKEN_LINK -> NetworkFaults.brokenLink(stage);
+            case FOLLOWERS_APART -> NetworkFaults.partFollowers(stage);
+            case FIREWALLED_LEADER -> NetworkFaults.firewallLeader(stage);
+            case WRONG_MTU -> NetworkFaults.wrongMtu(stage);
             case FLAPPING -> NetworkFaults.flap(stage);
             case LOST_REPLIES -> NetworkFaults.loseReplies(stage);
             case BLOB_ERRORS -> NetworkFaults.blobErrors(stage);

@@ -9,6 +9,8 @@ import java.util.List;
 
 /** Faults between nodes, between clients and nodes, and between both and the blob service. */
 final class NetworkFaults {
+    private static final int MTU = 1400;
+
     private NetworkFaults() {}
 
     static void partition(Stage stage) {
@@ -44,6 +46,33 @@ final class NetworkFaults {
         stage.heal();
     }
 
+    /** Two followers lose each other, for long enough that they talk through the leader. */
+    static void partFollowers(Stage stage) {
+        List<LocalService> ends = stage.leaderFirst().subList(1, 3);
+        Switches.split(ends.subList(0, 1), ends.subList(1, 2));
+        stage.linger(5000, 7000);
+        ends.forEach(stage::awaitCommit);
+        stage.heal();
+    }
+
+    /** Nobody can connect to the leader, and its own connections work. */
+    static void firewallLeader(Stage stage) {
+        List<LocalService> leader = stage.leaderFirst().subList(0, 1);
+        Switches.limitPackets(stage.membersExcept(leader), leader, 0, 0);
+        serveWithout(stage, leader.getFirst());
+    }
+
+    /** The large packets from a node are lost, or those to it. */
+    static void wrongMtu(Stage stage) {
+        List<LocalService> victim = List.of(stage.victim());
+        List<LocalService> others = stage.membersExcept(victim);
+        int from = stage.random.nextBoolean() ? MTU : Integer.MAX_VALUE;
+        int to = from == MTU ? Integer.MAX_VALUE : MTU;
+        Switches.limitPackets(victim, others, from, to);
+        Switches.limitPackets(others, victim, to, from);
+        serveWithout(stage, victim.getFirst());
+    }
+
     /** Cuts off one node after another for about an election's time, so that terms end with entries in doubt. */
     static void flap(Stage stage) {
         for (int i = 0; i < 6; i++) {
@@ -70,6 +99,13 @@ final class NetworkFaults {
         stage.cluster.blob().kill();
         stage.linger();
         stage.cluster.blob().start().awaitReady();
+    }
+
+    private static void serveWithout(Stage stage, LocalService victim) {
+        stage.require(victim, "turn unready", () -> !victim.isReady());
+        stage.membersExcept(List.of(victim)).forEach(stage::awaitCommit);
+        stage.linger();
+        stage.heal();
     }
 
     private static void isolate(Stage stage, List<LocalService> minority, Runnable meanwhile) {

@@ -122,6 +122,7 @@ public final class Stage {
 
     void heal() {
         Switches.block(members(), List.of());
+        Switches.limitPackets(members(), List.of(), 0, 0);
     }
 
     /** Records that some nodes have no majority while something is done. */

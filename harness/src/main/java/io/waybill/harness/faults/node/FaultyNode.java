@@ -56,6 +56,7 @@ public final class FaultyNode {
                         new SwitchedArchive(it.storage(), switches), it.retention(), it.checkpointBytes()))
                 .ifPresent(raft::archive);
         Optional.ofNullable(Long.getLong(CHECKPOINT_BYTES)).ifPresent(raft::checkpointBytes);
+        raft.packetFilter(switches::passes);
         return bug == PlantedBug.NO_DISK_GUARD ? raft.withoutDiskGuard() : raft;
     }
 }

@@ -29,6 +29,9 @@ public final class Switches {
     private static final long CRASH_POINT = 16;
     private static final long SYNC_DELAY = 24;
     private static final long ARCHIVE_STALLED = 32;
+    private static final long LIMITED = 40;
+    private static final long MOST_SENT = 48;
+    private static final long MOST_RECEIVED = 56;
 
     /** Where in a commit's life a node can be made to crash. */
     public enum CrashPoint {
@@ -50,7 +53,7 @@ public final class Switches {
     /** The switches of the node with this data directory. They lie beside it, so they outlast a wipe. */
     Switches(Path dataDirectory) {
         try (FileChannel channel = FileChannel.open(Path.of(dataDirectory + ".switches"), CREATE, READ, WRITE)) {
-            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 40, Arena.ofAuto());
+            file = channel.map(FileChannel.MapMode.READ_WRITE, 0, 64, Arena.ofAuto());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -66,8 +69,19 @@ public final class Switches {
 
     /** Loses what some nodes send to others, in place of whatever the senders were losing before. */
     public static void block(Collection<LocalService> from, Collection<LocalService> to) {
-        long peers = to.stream().mapToLong(node -> bit(node.id())).sum();
-        from.forEach(node -> of(node).set(UNREACHABLE, peers));
+        from.forEach(node -> of(node).set(UNREACHABLE, bits(to)));
+    }
+
+    /** Loses the larger packets on the connections that some nodes open to others, in place of any earlier limits. */
+    public static void limitPackets(
+            Collection<LocalService> from, Collection<LocalService> to, int mostSent, int mostReceived) {
+        for (LocalService node : from) {
+            Switches switches = of(node);
+            switches.set(LIMITED, 0);
+            switches.set(MOST_SENT, mostSent);
+            switches.set(MOST_RECEIVED, mostReceived);
+            switches.set(LIMITED, bits(to));
+        }
     }
 
     public static void split(Collection<LocalService> side, Collection<LocalService> otherSide) {
@@ -104,10 +118,18 @@ public final class Switches {
         return (get(UNREACHABLE) & bit(peer)) == 0;
     }
 
+    boolean passes(String peer, boolean outgoing, int bytes) {
+        return (get(LIMITED) & bit(peer)) == 0 || bytes <= get(outgoing ? MOST_SENT : MOST_RECEIVED);
+    }
+
     void reach(CrashPoint point) {
         if (get(CRASH_POINT) == point.code) {
             Runtime.getRuntime().halt(137);
         }
+    }
+
+    private static long bits(Collection<LocalService> nodes) {
+        return nodes.stream().mapToLong(node -> bit(node.id())).sum();
     }
 
     private static long bit(String node) {

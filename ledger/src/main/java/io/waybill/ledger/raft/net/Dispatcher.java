@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,14 +37,14 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
     private static final CompletableFuture<byte[]> DONE = CompletableFuture.completedFuture(new byte[0]);
 
     private final RaftConfig config;
-    private final LongSupplier cluster;
+    private final Network network;
     private final Consumer<String> onHeartbeatsEnded;
     private final Map<Integer, Handler> handlers = new ConcurrentHashMap<>();
     private final RateLimiter complaints = RateLimiter.create(0.1);
 
-    public Dispatcher(RaftConfig config, LongSupplier cluster, Consumer<String> onHeartbeatsEnded) {
+    public Dispatcher(RaftConfig config, Network network, Consumer<String> onHeartbeatsEnded) {
         this.config = config;
-        this.cluster = cluster;
+        this.network = network;
         this.onHeartbeatsEnded = onHeartbeatsEnded;
     }
 
@@ -72,7 +71,9 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
         }
         var _ = handle(request).whenComplete((answer, failure) -> {
             if (request.call() != Frame.NO_REPLY && mayReply(request)) {
-                var _ = context.writeAndFlush(reply(request, answer, failure));
+                Frame reply = reply(request, answer, failure);
+                network.reachability().sends(request.from(), request.code(), reply.body());
+                var _ = context.writeAndFlush(reply);
             }
         });
     }
@@ -111,10 +112,14 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
             if (handler == null || !request.to().equals(config.self().id())) {
                 throw new UnavailableException("This is node %s, which knows no such request".formatted(config.self()));
             }
-            boolean sameCluster = request.cluster() == cluster.getAsLong() && request.cluster() != Frame.NO_CLUSTER;
+            boolean sameCluster = request.cluster() == network.cluster() && request.cluster() != Frame.NO_CLUSTER;
             if (!sameCluster && request.code() != Topic.PROFILE.code) {
                 throw new UnavailableException("Node %s is not in the caller's cluster"
                         .formatted(config.self().id()));
+            }
+            if (!network.reachability().allowsFrom(request.from(), request.code())) {
+                throw new UnavailableException(
+                        "Messages to %s get lost".formatted(config.self().id()));
             }
             return handler.handle(request.from(), request.body());
         } catch (IOException | RuntimeException e) {

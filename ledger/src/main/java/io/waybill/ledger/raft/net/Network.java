@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft.net;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
@@ -24,7 +23,9 @@ import io.waybill.ledger.raft.MutualTls;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.net.Topic.Lane;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -43,10 +44,10 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's connections to the others. Nothing here blocks its caller, whatever state a peer is in. */
 public final class Network implements AutoCloseable {
-    private static final long SILENCE_NANOS = SECONDS.toNanos(1);
+    private static final long SILENCE_MILLIS = 1000;
 
     /** Enough that in a small cluster each incoming connection has a thread to itself. They start on first use. */
-    private static final int INCOMING_THREADS = 16;
+    private static final int INCOMING_THREADS = 20;
 
     private static final Executor LOOK_UPS =
             Executors.newCachedThreadPool(new DefaultThreadFactory("raft-look-up", true));
@@ -62,6 +63,7 @@ public final class Network implements AutoCloseable {
     private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private final AtomicLong calls = new AtomicLong(Frame.NO_REPLY);
     private final SentBytes sent = new SentBytes();
+    private final Reachability reachability;
     private volatile boolean closed;
 
     public Network(RaftConfig config, LongSupplier cluster) {
@@ -72,6 +74,7 @@ public final class Network implements AutoCloseable {
         this.electionTimeoutMillis = electionTimeoutMillis;
         this.config = config;
         this.cluster = cluster;
+        this.reachability = new Reachability(config.self(), this);
         this.loops = new LeastUsedLoops(Lane.values().length, "raft-network", config.polling());
         this.incoming = new LeastUsedLoops(INCOMING_THREADS, "raft-incoming", config.polling());
         this.loopOfLane =
@@ -81,6 +84,10 @@ public final class Network implements AutoCloseable {
 
     public long cluster() {
         return cluster.getAsLong();
+    }
+
+    public Reachability reachability() {
+        return reachability;
     }
 
     /** The longest round trip with which the election timeout lets a leader stay. */
@@ -112,7 +119,7 @@ public final class Network implements AutoCloseable {
 
     /** Sends a message that may be lost. */
     public void tell(Member peer, Topic topic, byte[] body) {
-        if (mayReach(peer)) {
+        if (mayReach(peer) && reachability.allows(peer.id(), topic.code)) {
             link(peer, topic).tell(frame(peer, topic.code, Frame.NO_REPLY, body));
         }
     }
@@ -122,10 +129,14 @@ public final class Network implements AutoCloseable {
         if (!mayReach(peer)) {
             return CompletableFuture.failedFuture(new UnavailableException("No route to " + peer.id()));
         }
+        if (!reachability.allows(peer.id(), topic.code)) {
+            return CompletableFuture.failedFuture(
+                    UnavailableException.unsent("Messages to " + peer.id() + " get lost"));
+        }
         try {
             Frame request = frame(peer, topic.code, calls.incrementAndGet(), body);
             return link(peer, topic).call(request, timeoutMillis).whenComplete((_, failure) -> {
-                if (failure instanceof TimeoutException) {
+                if (failure instanceof TimeoutException && topic != Topic.ECHO) {
                     hangUpIfSilent(peer);
                 }
             });
@@ -160,15 +171,20 @@ public final class Network implements AutoCloseable {
     /** Frees what is queued for a frozen peer, and after a partition spares the wait for TCP's next retransmission. */
     private void hangUpIfSilent(Member peer) {
         Link control = links.get(new Route(peer, Lane.CONTROL));
-        if (control != null
-                && control.silentNanos()
-                        > Math.max(SILENCE_NANOS, MILLISECONDS.toNanos(electionTimeoutMillis.getAsInt()))) {
-            for (Lane lane : Lane.values()) {
-                Link link = links.remove(new Route(peer, lane));
-                if (link != null) {
-                    link.close();
-                }
-            }
+        if (control != null && control.silentNanos() > longestSilence().toNanos()) {
+            EnumSet.complementOf(EnumSet.of(Lane.ECHOES)).forEach(lane -> hangUp(peer, lane));
+        }
+    }
+
+    /** How long a sound connection may take to bring an answer that needs no work. */
+    Duration longestSilence() {
+        return Duration.ofMillis(Math.max(SILENCE_MILLIS, electionTimeoutMillis.getAsInt()));
+    }
+
+    void hangUp(Member peer, Lane lane) {
+        Link link = links.remove(new Route(peer, lane));
+        if (link != null) {
+            link.close();
         }
     }
 
@@ -177,6 +193,7 @@ public final class Network implements AutoCloseable {
     }
 
     private Frame frame(Member peer, int code, long call, byte[] body) {
+        reachability.sends(peer.id(), code, body);
         return new Frame(code, call, cluster(), config.self().id(), peer.id(), body);
     }
 
@@ -187,7 +204,7 @@ public final class Network implements AutoCloseable {
     }
 
     private Link open(Member peer, Lane lane) {
-        Link link = new Link(config.clock(), thread(lane), handler -> connect(peer, lane, handler));
+        Link link = new Link(lane, config.clock(), thread(lane), handler -> connect(peer, lane, handler));
         link.watch(() -> {
             if (mayReach(peer)) {
                 link.tell(frame(peer, Frame.PROBE, Frame.NO_REPLY, new byte[0]));
@@ -234,6 +251,10 @@ public final class Network implements AutoCloseable {
                 }
                 Frame.addCodec(channel.pipeline());
                 channel.pipeline().addLast(handler);
+                PacketFilter filter = config.packetFilter();
+                if (filter != null && callers == null && !listener.equals(config.self())) {
+                    channel.pipeline().addFirst(filter.onConnectionTo(listener.id()));
+                }
             }
         };
     }

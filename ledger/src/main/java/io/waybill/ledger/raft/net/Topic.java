@@ -20,7 +20,12 @@ public enum Topic {
     REQUEST(16, Lane.REQUESTS),
     LARGE_REQUEST(17, Lane.LARGE_REQUESTS),
     MARK(18, Lane.CONTROL),
-    ARCHIVED(24, Lane.CONTROL);
+    ARCHIVED(24, Lane.CONTROL),
+    ECHO(25, Lane.ECHOES),
+    RELAYED_PING(26, Lane.CONTROL),
+    RELAYED_REPORT(27, Lane.REQUESTS),
+    RELAYED_REQUEST(28, Lane.REQUESTS),
+    RELAYED_LARGE_REQUEST(29, Lane.LARGE_REQUESTS);
 
     /** Each lane is a connection of its own, so that a heartbeat never queues behind megabytes. */
     public enum Lane {
@@ -28,7 +33,8 @@ public enum Topic {
         LOG,
         FILES,
         REQUESTS,
-        LARGE_REQUESTS
+        LARGE_REQUESTS,
+        ECHOES
     }
 
     final int code;

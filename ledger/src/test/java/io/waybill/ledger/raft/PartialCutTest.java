@@ -1,0 +1,154 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static io.waybill.ledger.raft.TestCluster.bytes;
+import static io.waybill.ledger.raft.TestCluster.insert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.ledger.Messenger.Kind;
+import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.net.PacketFilter;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Cuts that let heartbeats through. Each lasts until the test ends it. */
+class PartialCutTest {
+    private static final Function<String, PacketFilter> NO_CUT = _ -> (_, _, _) -> true;
+
+    /** Which of a node's packets are lost, if they are over some size. */
+    enum Lost {
+        SENT,
+        RECEIVED,
+        ON_ITS_CONNECTIONS,
+        ON_CONNECTIONS_TO_IT
+    }
+
+    @TempDir
+    Path root;
+
+    private TestCluster cluster;
+    private volatile Function<String, PacketFilter> filters = NO_CUT;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "3, ON_CONNECTIONS_TO_IT, 0",
+        "3, ON_ITS_CONNECTIONS, 1400",
+        "3, SENT, 1400",
+        "3, SENT, 30000",
+        "3, RECEIVED, 1400",
+        "5, ON_CONNECTIONS_TO_IT, 0",
+        "5, SENT, 1400"
+    })
+    void theOthersReplaceALeaderThatLosesSomePackets(int voters, Lost lost, int over) {
+        start(voters);
+        String leader = cluster.leader();
+        cut(leader, lost, over);
+
+        assertServiceFrom(cluster.others(leader), leader);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SENT", "ON_ITS_CONNECTIONS"})
+    void aFollowerWhoseProposalsAreLostIsNotReady(Lost lost) {
+        start(3);
+        String follower = cluster.others(cluster.leader()).getFirst();
+        cut(follower, lost, 1400);
+
+        assertServiceFrom(cluster.others(follower), follower);
+    }
+
+    /** Its heartbeats reach a majority: one sound follower, and one that has nobody else and gets no entries. */
+    @Test
+    void aSoundFollowerLeavesALeaderThatIsCutFromTheRest() {
+        start(5);
+        String leader = cluster.leader();
+        String sound = cluster.others(leader).getFirst();
+        List<String> majority = cluster.others(leader).subList(0, 3);
+        filters = caller -> (callee, _, bytes) -> bytes <= 1400
+                || majority.containsAll(List.of(caller, callee))
+                || List.of(leader, sound).containsAll(List.of(caller, callee));
+
+        assertServiceFrom(majority, leader);
+    }
+
+    @Test
+    void aLeaderThatCannotBeDoneWithoutIsKept() {
+        start(3);
+        String leader = cluster.leader();
+        String follower = cluster.others(leader).getFirst();
+        cluster.crash(cluster.others(leader).getLast());
+        cut(leader, Lost.ON_CONNECTIONS_TO_IT, 1400);
+
+        await().until(() ->
+                String.valueOf(cluster.node(follower).status().problem()).contains("get through"));
+        cluster.write(leader, "small");
+    }
+
+    @Test
+    void followersThatLoseEachOtherTalkThroughTheLeader() {
+        cluster = new TestCluster(root, 3);
+        cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(5));
+        List<String> ends = cluster.others(cluster.startAll().leader());
+        cluster.block(ends.getFirst(), ends.getLast());
+        cluster.block(ends.getLast(), ends.getFirst());
+
+        for (Kind kind : Kind.values()) {
+            cluster.node(ends.getLast()).messenger().answer(kind, CompletableFuture::completedFuture);
+            await().ignoreExceptions()
+                    .untilAsserted(() -> assertThat(cluster.node(ends.getFirst())
+                                    .messenger()
+                                    .ask(ends.getLast(), kind, bytes(kind.name()))
+                                    .join())
+                            .isEqualTo(bytes(kind.name())));
+        }
+    }
+
+    private void start(int voters) {
+        cluster = new TestCluster(root, voters);
+        cluster.tuning = config -> config.packetFilter(
+                (peer, outgoing, bytes) -> filters.apply(config.self().id()).passes(peer, outgoing, bytes));
+        cluster.startAll();
+    }
+
+    private void cut(String victim, Lost lost, int over) {
+        filters = caller -> (callee, outgoing, bytes) -> bytes <= over
+                || !victim.equals(
+                        switch (lost) {
+                            case SENT -> outgoing ? caller : callee;
+                            case RECEIVED -> outgoing ? callee : caller;
+                            case ON_ITS_CONNECTIONS -> caller;
+                            case ON_CONNECTIONS_TO_IT -> callee;
+                        });
+    }
+
+    private void assertServiceFrom(List<String> others, String victim) {
+        byte[] large = new byte[50_000];
+        new Random(1).nextBytes(large);
+        List<CompletableFuture<Verdict>> verdicts = others.stream()
+                .map(id -> cluster.node(id).propose(insert(id, large)))
+                .toList();
+
+        assertThat(verdicts).extracting(CompletableFuture::join).containsOnly(new Verdict.Applied());
+        assertThat(others).allMatch(id -> cluster.has(id, others.getFirst()));
+        await().until(() -> !cluster.node(victim).status().ready());
+
+        filters = NO_CUT;
+        cluster.assertReplicasAgree();
+        cluster.write(victim, "healed");
+    }
+}
