@@ -117,6 +117,20 @@ class RefusedRestoresTest extends OnASharedWarehouse {
         assertThat(third.serve().load("t").currentSnapshot().snapshotId()).isEqualTo(wanted);
     }
 
+    @Test
+    void aTimeAtWhichAnUndoneSuccessorServedNeedsItsCluster() {
+        Cluster first = warehouse.found(LONG);
+        first.stop();
+        Cluster second = warehouse.restore(null, null, Fencing.IF_STOPPED, LONG).start();
+        second.serve().append("t");
+        Instant point = second.point();
+        second.stop();
+        first.comeBack();
+        first.takeOver(false);
+
+        assertRefused(null, point, "--cluster", second.id);
+    }
+
     private void assertRefused(Cluster named, Instant point, String... words) {
         List<String> fenced = warehouse.fenced();
         assertThatThrownBy(() -> warehouse.restore(named, point, Fencing.EVEN_IF_RUNNING, LONG))

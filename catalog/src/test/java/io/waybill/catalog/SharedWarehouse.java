@@ -203,6 +203,10 @@ final class SharedWarehouse implements AutoCloseable {
             catchUp();
         }
 
+        boolean isArchived() {
+            return !retention.equals(OFF);
+        }
+
         Path save() {
             Path backup = root.resolve("backup-" + UUID.randomUUID());
             ledger.backup(backup);

@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,9 @@ public final class Restore {
     /** How a refusal for lack of files ends. */
     public static final String BY_A_DRILL = "To go back all the same, stop the old cluster, restore with --drill,"
             + " see which tables load, and then take over";
+
+    /** A cluster that serves adds five entries a second, even if it is idle. */
+    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(2);
 
     private static final int READS_AT_ONCE = 32;
     private static final int WRITE_ENTRIES = 4096;
@@ -103,7 +107,7 @@ public final class Restore {
     public void into(Path directory, Runnable fence, Observer observer) {
         Backups.restore(directory, this::download, store -> {
             replay(store);
-            requireLogBegun(store);
+            requireServedThen(store);
             requireFilesKept(); // A cluster that still runs has gone on deleting.
             if (!isDrill) {
                 DeletionMarks.requireFilesKept(marks, store, pointMillis());
@@ -123,18 +127,28 @@ public final class Restore {
         return Math.min(untilMillis, chain.endMillis());
     }
 
-    /** A restored cluster's first checkpoint bears its restore point's time, but another cluster served after that. */
-    private void requireLogBegun(Store store) {
-        if (!isNamed
-                && store.appliedIndex() == 0
-                && untilMillis != Long.MAX_VALUE
-                && untilMillis > store.appliedMillis()) {
+    /**
+     * The cluster that is chosen by default need not have served at the time asked for. Its first checkpoint can bear its
+     * own restore point's time, and a successor may have served until that was undone.
+     */
+    private void requireServedThen(Store store) {
+        if (isNamed || untilMillis == Long.MAX_VALUE) {
+            return;
+        }
+        long silence = untilMillis - store.appliedMillis();
+        boolean anotherServed = store.appliedIndex() == 0
+                ? silence > 0
+                : silence > LONGEST_SILENCE.toMillis()
+                        && successors.stream()
+                                .flatMap(successor -> Receipts.last(marks, successor).stream())
+                                .anyMatch(receipt -> receipt.piece().timeMillis() > store.appliedMillis());
+        if (anotherServed) {
             throw new IllegalArgumentException(
-                    "Cluster %s was restored to %s, and had not begun by %s. Name the one that it replaced with --cluster: %s"
+                    "Cluster %s did not serve at %s, and has only the state of %s. Name the one that you mean with --cluster: %s"
                             .formatted(
                                     cluster(),
-                                    Instant.ofEpochMilli(store.appliedMillis()),
                                     Instant.ofEpochMilli(untilMillis),
+                                    Instant.ofEpochMilli(store.appliedMillis()),
                                     Lists.transform(Archive.allIn(archive.storage()), Restore::describe)));
         }
     }
