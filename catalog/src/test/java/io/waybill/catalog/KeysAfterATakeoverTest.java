@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key that another cluster may have decided gets no second outcome. */
 class KeysAfterATakeoverTest extends OnASharedWarehouse {
@@ -53,6 +54,15 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         old.takeOver(false);
         assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
         landOn(old);
+    }
+
+    @Test
+    @ExpectedToFail("Until the takeover, a cluster that runs beside another does not know that one's keys")
+    void theyAreRefusedBeforeTheTakeoverToo() {
+        Cluster old = warehouse.found(LONG);
+        Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
+
+        assertThat(landOn(old)).map(request -> next.send(request).status()).containsOnly(422);
     }
 
     /** One key has a time that the ledger's has certainly not passed, and one is dated far ahead. */

@@ -35,15 +35,15 @@ public final class ClusterCommands {
             name = "take-over",
             description = {
                 "Say that this restored cluster has replaced the old one for good, so it may delete files.",
-                "Every other cluster that has used its warehouse can then never start again. Never run it on a drill."
+                "Every other cluster that has used its warehouse can then never start again. On a drill, that halts the live one."
             })
     void takeOver(
             @Mixin Remote remote,
             @Option(names = "--halt-running", description = "Do so even if such a cluster runs, and halt it.")
                     boolean haltRunning) {
         remote.patientClient().post("/v1/admin/takeover", Map.of("halt-running", haltRunning));
-        remote.done("This cluster now deletes files that it no longer needs. If it was restored, every other cluster"
-                + " that has used its warehouse halts, and cannot start again.");
+        remote.done("This cluster now deletes files that it no longer needs. If it was restored or once replaced, every"
+                + " other cluster that has used its warehouse halts, and cannot start again.");
     }
 
     @Command(
