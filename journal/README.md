@@ -29,6 +29,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 - [The archive](archive.md)
 - [What a restored cluster must not do](restores.md)
+- [Clusters that use one warehouse in turn](clusters-in-turn.md)
 - [One search for a table that comes back](tables-that-come-back.md)
 
 ## Exactly once

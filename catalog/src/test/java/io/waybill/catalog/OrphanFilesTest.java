@@ -7,6 +7,8 @@ import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.simulation.Reachability;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Orphans;
 import java.lang.reflect.InvocationTargetException;
@@ -163,6 +165,21 @@ class OrphanFilesTest {
         sweepAfter(Duration.ofDays(8));
 
         assertThat(catalog.files).contains(earlier);
+    }
+
+    @Test
+    void aFileFromWhileAnotherClusterServedStays() {
+        enrol();
+        String ofALostCommit = catalog.touch();
+        advance(Duration.ofHours(1));
+        Gap gap = Gap.in(catalog.ledger.rows()).endingAt(catalog.ledger.now());
+        catalog.ledger.propose(new Command(null, List.of(), List.of(gap.put()))).join();
+        advance(Duration.ofHours(1));
+        String orphan = catalog.touch();
+        advance(Duration.ofDays(8));
+        nodeThatLists(catalog.ledger).sweep(_ -> true);
+
+        assertThat(catalog.files).contains(ofALostCommit).doesNotContain(orphan);
     }
 
     @Test

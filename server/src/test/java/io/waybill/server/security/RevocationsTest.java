@@ -8,6 +8,7 @@ import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
@@ -132,6 +133,24 @@ class RevocationsTest {
 
         assertThatThrownBy(() -> grant("etl", Level.NONE)).isInstanceOf(UnavailableException.class);
         assertThat(book.current().join().grants()).isEmpty();
+    }
+
+    @Test
+    void aClusterThatComesBackRepeatsTheRevocationsOfItsSuccessor() {
+        addWriter("etl");
+        Ledger old = ledger;
+        RuleBook oldBook = book;
+        restore(backUp());
+        editor.remove(ADMIN, "etl");
+        assertThat(oldBook.current().join().accounts()).containsOnlyKeys("etl");
+
+        old.propose(new Command(
+                        null,
+                        List.of(),
+                        List.of(Gap.in(old.rows()).endingAt(old.now()).put())))
+                .join();
+
+        assertThat(oldBook.current().join().accounts()).isEmpty();
     }
 
     @Test
