@@ -190,7 +190,7 @@ final class Append implements AppendFiles {
         summary.putAll(under.summary());
         summary.putAll(WriterRun.withSteps(summary, DataOperations.APPEND));
         summary.putAll(EnvironmentContext.get());
-        requireSameSpecs();
+        requireFilesStillFit();
         var request = new AppendRequest(owner.operations(), table.definition(), branch, files, summary);
         return new Appender.Part(table, branch, request, delete);
     }
@@ -222,9 +222,10 @@ final class Append implements AppendFiles {
     }
 
     /** The table object may have moved on since the first file was given. */
-    private void requireSameSpecs() {
+    private void requireFilesStillFit() {
         if (begun != null) {
             Specs.requireNoneReplaced(begun, table.definition());
+            ColumnTypes.requireStillRead(begun, table.definition());
         }
     }
 
@@ -242,7 +243,7 @@ final class Append implements AppendFiles {
             requireOpen.run();
             AppendFiles append = newStandard.get();
             commit.step(table.sender, intent(), () -> {
-                requireSameSpecs();
+                requireFilesStillFit();
                 return null;
             });
             calls.forEach(call -> call.accept(append));

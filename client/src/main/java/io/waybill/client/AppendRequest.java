@@ -19,6 +19,7 @@ import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RollingManifestWriter;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.TableProperties;
@@ -31,6 +32,7 @@ final class AppendRequest {
     private static final int MOST_INLINE_CHARACTERS = 256 << 10;
 
     private final ObjectNode json;
+    private final Schema schema;
     private final List<String> manifests = new ArrayList<>();
 
     AppendRequest(
@@ -39,6 +41,7 @@ final class AppendRequest {
             String branch,
             Collection<DataFile> files,
             Map<String, String> summary) {
+        schema = table.schema();
         json = to(branch, table.uuid()).put("schema-id", table.currentSchemaId());
         summary.forEach(json.putObject("summary")::put);
         if (!inline(table, files)) {
@@ -64,13 +67,12 @@ final class AppendRequest {
         return json.put("base-snapshot-id", baseSnapshotId);
     }
 
-    /** If the catalog did not take the current schema's number, a removed schema has had it too. None means the current. */
-    void writtenWith(int schemaId) {
-        if (json.path("schema-id").asInt(-1) == schemaId) {
-            json.remove("schema-id");
-        } else {
-            json.put("schema-id", schemaId);
-        }
+    /**
+     * If the catalog refuses the number of the very schema that the table has, a removed schema has had it too. This then
+     * leaves the number out, which means the current schema. Returns whether it did.
+     */
+    boolean omitSchemaIdIfItIs(Schema current) {
+        return schema.sameSchema(current) && json.remove("schema-id") != null;
     }
 
     /** The manifests that were written for it. */

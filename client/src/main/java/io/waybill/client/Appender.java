@@ -17,6 +17,7 @@ import io.waybill.client.transport.Call;
 import io.waybill.client.transport.Sender;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Ownership;
+import io.waybill.protocol.Promotions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,11 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.metrics.Counter;
 import org.apache.iceberg.metrics.DefaultCounter;
 import org.apache.iceberg.rest.ResourcePaths;
@@ -45,9 +48,9 @@ final class Appender {
             return request.on(head());
         }
 
-        /** As Iceberg's own append does, it then adds its files to the table as it has become. */
-        private void reload() {
-            request.writtenWith(table.load(Detail.HEAD).definition().currentSchemaId());
+        /** Returns the table's schema as it has become. */
+        private Schema reload() {
+            return table.load(Detail.HEAD).definition().schema();
         }
 
         private void discard() {
@@ -143,11 +146,24 @@ final class Appender {
                 commit.send(sender, askingForVersions(call.get()), this::read);
                 return;
             } catch (CommitFailedException | ConflictException e) {
-                parts.forEach(Part::reload);
+                reloadAfter(e);
                 if (counted > retries || e instanceof ConflictException) {
                     throw e;
                 }
             }
+        }
+    }
+
+    /** No load cures a refusal of the files' schema, since the files stay as they were written. */
+    private void reloadAfter(RuntimeException refusal) {
+        boolean isForSchema = String.valueOf(refusal.getMessage()).contains(Promotions.SCHEMA_CHANGED);
+        boolean mayLand = !isForSchema;
+        for (Part part : parts) {
+            Schema current = part.reload();
+            mayLand |= isForSchema && part.request.omitSchemaIdIfItIs(current);
+        }
+        if (!mayLand) {
+            throw new ValidationException(refusal, "%s. Write the files again", refusal.getMessage());
         }
     }
 

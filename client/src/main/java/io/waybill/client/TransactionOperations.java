@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.io.FileIO;
@@ -23,6 +24,7 @@ final class TransactionOperations implements TableOperations {
     private @Nullable TableMetadata base;
     private @Nullable Version begun;
     private int updatesSeen;
+    private boolean addsFiles;
     private boolean sent;
     private boolean applyingAgain;
     private boolean applied;
@@ -91,6 +93,9 @@ final class TransactionOperations implements TableOperations {
         TableMetadata latest = paged.of(loaded);
         if (base != null) {
             Specs.requireNoneReplaced(base, latest);
+            if (addsFiles) {
+                ColumnTypes.requireStillRead(base, latest);
+            }
             if (intent.lacksUpdates()) {
                 // Iceberg would apply only the steps that it has a builder for. So all go as built, or none.
                 return base;
@@ -120,6 +125,10 @@ final class TransactionOperations implements TableOperations {
         List<MetadataUpdate> added = List.copyOf(all.subList(Math.min(updatesSeen, all.size()), all.size()));
         updatesSeen = all.size();
         intent.noteOwn(added);
+        addsFiles |= added.stream()
+                .anyMatch(update -> update instanceof MetadataUpdate.AddSnapshot add
+                        && add.snapshot().summary() != null
+                        && add.snapshot().summary().containsKey(SnapshotSummary.ADDED_FILE_SIZE_PROP));
         if (!watching && !uncommitted.equals(base)) {
             commit.requireOpen(ops.table().sender, intent);
             intent.addUnseen(added);

@@ -27,6 +27,7 @@ final class UpdateView implements View {
     private @Nullable Long fromSnapshotId;
     private String branch = SnapshotRef.MAIN_BRANCH;
     private boolean needsAll;
+    private boolean addsFiles;
     private boolean mindsAppends;
     private Version version;
     private boolean isPartial;
@@ -52,6 +53,7 @@ final class UpdateView implements View {
             case "validateFromSnapshot" -> fromSnapshotId = (Long) arguments[0];
             case "validateNoConflictingData", "validateNoConflictingDataFiles" -> mindsAppends = true;
             case "validateWith" -> needsAll = true;
+            case "appendFile", "appendManifest", "addFile", "addRows", "addDeletes", "rewriteFiles" -> addsFiles = true;
             case "toBranch" -> branch = (String) arguments[0];
             default -> {}
         }
@@ -88,7 +90,7 @@ final class UpdateView implements View {
         version = from == null ? table.load(Detail.HISTORY) : table.loadRecent(version, from);
         isPartial = from != null || version.isPaged();
         TableMetadata metadata = current();
-        Specs.requireNoneReplaced(begun, metadata);
+        requireFilesStillFit(metadata);
         Snapshot head = onHead == null ? null : SnapshotUtil.latestSnapshot(metadata, branch);
         if (onHead != null && head != null) {
             onHead.accept(head.snapshotId());
@@ -106,7 +108,7 @@ final class UpdateView implements View {
         }
         version = table.load(Detail.HEAD);
         isPartial = version.isLarge();
-        Specs.requireNoneReplaced(begun, current());
+        requireFilesStillFit(current());
         SnapshotRef head = version.refs().get(branch);
         if (head == null || !byOwner.maySkip(version.definition())) {
             return false;
@@ -114,6 +116,13 @@ final class UpdateView implements View {
         skippedTo = head.snapshotId();
         byOwner.skip(fromSnapshotId, head.snapshotId());
         return true;
+    }
+
+    private void requireFilesStillFit(TableMetadata now) {
+        Specs.requireNoneReplaced(begun, now);
+        if (addsFiles && !hasLanded.getAsBoolean()) {
+            ColumnTypes.requireStillRead(begun, now);
+        }
     }
 
     /** As in Iceberg, a table shows at least what its update saw, so a rebuild after a conflict does not meet it again. */

@@ -4,6 +4,7 @@ import static io.waybill.catalog.Lake.assertHolds;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.catalog.Lake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.exceptions.CleanableFailure;
@@ -22,6 +25,7 @@ import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A REPLACE TABLE keeps a column's id whatever its new type is, while writers may hold files of the old one. */
 class ReplacedTypesTest extends OnACluster {
@@ -68,6 +72,44 @@ class ReplacedTypesTest extends OnACluster {
         replace("decimal(10,4)");
 
         assertRefused(client().table(name).newAppend().appendFile(file)::commit, "cannot be read as");
+    }
+
+    /** The file is a stand-in, which says as little to the catalog as an encrypted one does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"append", "append after a refresh", "row delta", "transaction"})
+    void ourClientDoesNotRelabelItsFiles(String how) {
+        replace("decimal(10,2)");
+        Table table = client().table(name);
+        DataFile file = Lake.file(table);
+        Runnable commit = switch (how) {
+            case "row delta" -> table.newRowDelta().addRows(file)::commit;
+            case "transaction" -> {
+                Transaction transaction = table.newTransaction();
+                transaction.newAppend().appendFile(file).commit();
+                yield transaction::commitTransaction;
+            }
+            default -> table.newAppend().appendFile(file)::commit;
+        };
+        replace("decimal(10,4)");
+        if (how.endsWith("refresh")) {
+            table.refresh();
+        }
+
+        assertRefused(commit, "decimal(10, 2)");
+        assertHolds(observed);
+    }
+
+    @Test
+    void norFilesThatLackANewRequiredColumn() {
+        Table table = client().table(name);
+        Runnable commit = table.newAppend().appendFile(Lake.file(table))::commit;
+        observed.updateSchema()
+                .allowIncompatibleChanges()
+                .addRequiredColumn("must", Types.LongType.get())
+                .commit();
+
+        assertRefused(commit, "must");
+        assertHolds(observed);
     }
 
     private void assertOnlyNewFilesLand(FileFormat format, String codec, Runnable replace) {

@@ -3,6 +3,7 @@ package io.waybill.tables.commit.rebase;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
@@ -99,7 +100,7 @@ public final class RebaseRules {
     }
 
     public static Refusal schemaChanged(String how) {
-        return Refusal.conflict("Cannot rebase: the schema has changed: " + how);
+        return Refusal.conflict("Cannot rebase: " + Promotions.SCHEMA_CHANGED + ": " + how);
     }
 
     /** Leaves out the columns that are new since the other schema and for which older files read a default. */
