@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Consumer;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SortOrder;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's schema reads every file under it, and the table's reads every branch. */
 class ReadableSchemasTest extends OnOneTable {
@@ -166,6 +168,16 @@ class ReadableSchemasTest extends OnOneTable {
         assertMisreads(commit(Prepared.of(table, back)));
         assertLands(replace("decimal(10,2)"));
         assertLands(commit(Prepared.of(table, back)));
+    }
+
+    @Test
+    @ExpectedToFail("A stock client relabels its files, and the catalog cannot look into every file")
+    void aFileThatDoesNotShowItsTypesIsRefusedAcrossAReplace() {
+        fill("long");
+        DataFile opaque = file(table);
+        assertLands(replace("string"));
+
+        assertMisreads(commit(Prepared.append(table, opaque)));
     }
 
     /** Gives the table a column of this type, and a row. Returns the snapshot. */

@@ -20,6 +20,8 @@ public final class Footers {
     static final Type LIST = Types.ListType.ofOptional(0, STRUCT);
     static final Type MAP = Types.MapType.ofOptional(0, 1, STRUCT, STRUCT);
 
+    static final int HEAP_BYTES_PER_COLUMN = 100;
+
     /** Enough for most footers. */
     private static final int END_BYTES = 32 << 10;
 

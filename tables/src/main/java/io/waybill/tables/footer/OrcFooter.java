@@ -20,6 +20,8 @@ import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.orc.OrcProto;
 import org.apache.orc.OrcProto.CompressionKind;
+import org.apache.orc.protobuf.CodedInputStream;
+import org.apache.orc.protobuf.WireFormat;
 import org.jspecify.annotations.Nullable;
 
 /** ORC's types as Iceberg's, by the table spec's appendix. ORC's own reader needs Hadoop. */
@@ -49,9 +51,21 @@ final class OrcFooter {
         byte[] bytes = end.read(length);
         byte[] footer = inflate(
                 Arrays.copyOfRange(bytes, bytes.length - length, bytes.length - trailer), script.getCompression());
-        Reservation.take((long) HEAP_BYTES_PER_BYTE * footer.length);
+        return types(CodedInputStream.newInstance(footer));
+    }
+
+    /** A column at a time, without the stripes and statistics around them. */
+    private static Map<Integer, Type> types(CodedInputStream footer) throws IOException {
         Map<Integer, Type> types = new HashMap<>();
-        for (OrcProto.Type column : OrcProto.Footer.parseFrom(footer).getTypesList()) {
+        for (int tag = footer.readTag(); tag != 0; tag = footer.readTag()) {
+            if (WireFormat.getTagFieldNumber(tag) != OrcProto.Footer.TYPES_FIELD_NUMBER) {
+                footer.skipField(tag);
+                continue;
+            }
+            byte[] message = footer.readByteArray();
+            long parsed = (long) HEAP_BYTES_PER_BYTE * message.length;
+            Reservation.take(Footers.HEAP_BYTES_PER_COLUMN + parsed);
+            OrcProto.Type column = OrcProto.Type.parseFrom(message);
             Map<String, String> attributes = new HashMap<>();
             column.getAttributesList().forEach(pair -> attributes.put(pair.getKey(), pair.getValue()));
             String id = attributes.get("iceberg.id");
@@ -59,6 +73,7 @@ final class OrcFooter {
             if (type != null) {
                 types.put(Integer.valueOf(id), type);
             }
+            Reservation.giveBack(parsed);
         }
         return types;
     }

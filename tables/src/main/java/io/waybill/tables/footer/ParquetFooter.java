@@ -11,10 +11,15 @@ import java.util.HashMap;
 import java.util.Map;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
-import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TField;
+import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
+import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** Parquet's types as Iceberg's, by the table spec's appendix. */
 final class ParquetFooter {
@@ -23,8 +28,7 @@ final class ParquetFooter {
     /** The footer's length, and the magic. */
     private static final int TRAILER_BYTES = 8;
 
-    /** A column takes four bytes at least in a footer, and about a hundred once it is parsed. */
-    private static final int HEAP_BYTES_PER_BYTE = 25;
+    private static final short SCHEMA = FileMetaData._Fields.SCHEMA.getThriftFieldId();
 
     private ParquetFooter() {}
 
@@ -40,11 +44,25 @@ final class ParquetFooter {
         if (length <= 0 || start < 0) {
             throw new IOException("The footer is longer than its file");
         }
-        Reservation.take((long) HEAP_BYTES_PER_BYTE * length);
+        try {
+            var footer = new TIOStreamTransport(new ByteArrayInputStream(bytes, start, length));
+            return types(new TCompactProtocol(footer, length, length));
+        } catch (TException e) {
+            throw new IOException(e);
+        }
+    }
+
+    /** A column at a time, and no further than the schema: the row groups after it can take far more memory. */
+    private static Map<Integer, Type> types(TCompactProtocol footer) throws TException {
+        footer.readStructBegin();
+        for (TField field = footer.readFieldBegin(); field.id != SCHEMA; field = footer.readFieldBegin()) {
+            TProtocolUtil.skip(footer, field.type);
+        }
         Map<Integer, Type> types = new HashMap<>();
-        for (SchemaElement column : Util.readFileMetaData(
-                        new ByteArrayInputStream(bytes, start, length), /* skipRowGroups= */ true, null, null, length)
-                .getSchema()) {
+        for (int left = footer.readListBegin().size; left > 0; left--) {
+            Reservation.take(Footers.HEAP_BYTES_PER_COLUMN);
+            SchemaElement column = new SchemaElement();
+            column.read(footer);
             Type type = column.isSetField_id() ? typeOf(column) : null;
             if (type != null) {
                 types.put(column.getField_id(), type);
