@@ -25,6 +25,7 @@ schema. A rebase gave the snapshot the current schema, as Java's own retry does,
 
 Always keeping the writer's schema was the first idea. Time travel to that snapshot would then hide a new column of the rows that had landed before it. So the
 current schema is taken if it only adds columns, and otherwise the writer's. The append endpoint follows the same rule, with its `schema-id`.
+That let an old schema misread its parent's rows, and [the rule is narrower now](bugs/BR1-overtaken-append-keeps-old-schema.md).
 
 ## Statistics
 

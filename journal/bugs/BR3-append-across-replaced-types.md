@@ -1,0 +1,14 @@
+# An INSERT landed across a REPLACE with other types
+
+- **Found by** the tester `engines`, a model.
+- **Showed:** with `decimal(10,2)` replaced by `decimal(10,4)` under an INSERT, 12.34 read as 0.1234. With `int` replaced by `string`, scans failed.
+- **Cause:** a replace keeps a column's id by its name. Iceberg's library gives its snapshot the schema that the table has at the commit. Our client got a
+  rightful 409, and sent the same files again under the new schema's id.
+- **Fix:** a table remembers the types that its columns have lost (`FormerTypes`). If it has any, `NewFileTypes` reads the schema out of each new Parquet, ORC
+  or Avro file, and answers 400 for one of a lost type. Our client throws `ValidationException` rather than relabel, also across a new required column.
+  The broken side branch is closed with [BR2](BR2-forbidden-type-change.md). [The options](../schemas-that-read-their-files.md).
+- **Test:** `ReplacedTypesTest`, with real files of 20 types in three formats. The differential test's reference now expects both refusals.
+- **Cost:** one new kind of row, `T`. Every commit looks for it. A table that has it makes two or three more requests to storage for each new file, for good.
+  Neither was timed. The catalog now depends on Parquet's and ORC's footer structures.
+- **Left:** a stock writer's file still lands if the catalog cannot look into it, which is an expected failure in `ReadableSchemasTest`. Types that were lost
+  under an earlier release, or before a register, are not remembered.
