@@ -1,5 +1,8 @@
 package io.waybill.client.compaction;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.waybill.client.Intercepted;
 import java.util.List;
 import java.util.Map;
@@ -7,6 +10,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
@@ -18,11 +22,14 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.CloseableIterable;
 
 /**
- * One run of Iceberg's action that rewrites data files, on the files that the job chose. The action takes no list of files,
+ * Runs Iceberg's action that rewrites data files, on the files that the job chose. The action takes no list of files,
  * so it is shown a table whose scan finds only those. The action reads, writes, validates and cleans up as it always does.
  *
  * <p>Each commit is validated from the snapshot in which the files were planned. A later one would bring back the rows
  * that were deleted in between.
+ *
+ * <p>Rows keep their partition spec, so the action runs once for each. A sink that began before a change of spec still writes
+ * its equality deletes in the old one, and they reach no other.
  *
  * <p>The first commit also removes dangling delete files. Iceberg's action for those fails if any commit lands while it
  * runs. A commit that removed only them would pass a rollback, after which they apply again. One that replaces a data
@@ -68,9 +75,26 @@ final class Round {
     }
 
     Result run(ActionsProvider actions, List<List<FileScanTask>> groups, int parallelism) {
+        return groups.stream().collect(groupingBy(group -> group.get(0).file().specId())).entrySet().stream()
+                .map(it -> run(actions, outputSpec(it.getKey()), it.getValue(), parallelism))
+                .reduce(Result.NONE, Result::plus);
+    }
+
+    /** Nothing can be written in a spec whose column has been dropped. */
+    private PartitionSpec outputSpec(int inputSpecId) {
+        PartitionSpec spec = requireNonNull(planned.specs().get(inputSpecId));
+        return spec.fields().stream().allMatch(field -> planned.schema().findField(field.sourceId()) != null)
+                ? spec
+                : planned.spec();
+    }
+
+    private Result run(ActionsProvider actions, PartitionSpec spec, List<List<FileScanTask>> groups, int parallelism) {
+        failures.clear();
+        danglingRemoved = 0;
         RewriteDataFiles.Result done = actions.rewriteDataFiles(
-                        showingOnly(groups.stream().flatMap(List::stream).toList()))
+                        showingOnly(spec, groups.stream().flatMap(List::stream).toList()))
                 .options(options(groups, parallelism))
+                .option(RewriteDataFiles.OUTPUT_SPEC_ID, Integer.toString(spec.specId()))
                 .execute();
         // With partial progress the action only logs what fails.
         for (RuntimeException failure : failures) {
@@ -107,9 +131,11 @@ final class Round {
                 RewriteDataFiles.PARTIAL_PROGRESS_MAX_COMMITS, Integer.toString(MAX_COMMITS));
     }
 
-    private Table showingOnly(List<FileScanTask> files) {
+    /** The action groups and orders rows by partition only under the spec that it takes for the current one. */
+    private Table showingOnly(PartitionSpec spec, List<FileScanTask> files) {
         return Intercepted.as(ShippableTable.class, planned, (method, arguments, proceed) -> switch (method) {
             case "newScan" -> scanOf(files);
+            case "spec" -> spec;
             case "io" -> new ReadAhead(planned.io());
             case "newRewrite" -> newRewrite();
             default -> proceed.get();
