@@ -43,6 +43,7 @@ final class Reference implements Closeable {
 
     final RESTCatalog catalog;
     private final InMemoryCatalog store = new InMemoryCatalog();
+    private final StrandedDeletes stranded = new StrandedDeletes();
     private final TableIdentifier name;
     private final List<Version> versions = new ArrayList<>();
     private final Set<String> ignoredSpecs = new HashSet<>();
@@ -178,6 +179,11 @@ final class Reference implements Closeable {
                             .flatMap(it -> Rows.all(ManifestFiles.read(it, io, after.specsById())).stream())
                             .anyMatch(file -> !io.fileExists(file.location()))) {
                 throw new ValidationException("A cherry-picked file is gone");
+            }
+        }
+        for (MetadataUpdate update : request.updates()) {
+            if (update instanceof MetadataUpdate.AddSnapshot add) {
+                stranded.refuse(before, add.snapshot());
             }
         }
     }

@@ -67,6 +67,8 @@ public enum RowKind {
     LAST_USER('U'),
     /** The types that its columns have lost other than by a promotion. */
     FORMER_TYPES('T'),
+    /** By partition spec: that a rewrite has moved rows out of it, where its equality deletes miss them. */
+    LEFT_SPEC('M'),
     /** The id of the principal that created it. */
     CREATOR('O'),
     /** When the table lost its name, if it has. */

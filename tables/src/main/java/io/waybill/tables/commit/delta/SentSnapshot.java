@@ -16,6 +16,7 @@ import io.waybill.tables.commit.fileguard.RewrittenPartitions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.Summaries;
+import io.waybill.tables.commit.validation.DeleteReach;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -52,6 +53,7 @@ public final class SentSnapshot {
     private final Snapshots snapshots;
     private final Manifests manifests;
     private final SentFiles files;
+    private final DeleteReach deleteReach;
     private final Once<AvroFile> listFile;
     private final Once<List<Manifest>> list;
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
@@ -95,6 +97,7 @@ public final class SentSnapshot {
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.files = new SentFiles(manifests, isTransient);
+        this.deleteReach = new DeleteReach(manifests);
         this.listFile = new Once<>(
                 () -> AvroFile.open(sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
         this.list = new Once<>(() -> ManifestListReader.read(listFile.get()));
@@ -347,6 +350,7 @@ public final class SentSnapshot {
             if (afterExpiry) {
                 addOrphan(draft, formatVersion, requireNonNull(orphan), contents, uploads);
             } else {
+                deleteReach.admit(read, draft, sent.parentId(), read.parentList());
                 snapshots.admit(draft, sent, read.list(), files(read, contents));
             }
             snapshots.retire(draft, sent, read.dropped());
@@ -438,6 +442,7 @@ public final class SentSnapshot {
                 && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
             RebaseRules.requireNoEarlierNumbers(read);
         }
+        deleteReach.admit(read, draft, parentId, onto);
         Long number = numberForRewrite(read, table, parentInRequest);
         ManifestRebaser.Result content = ManifestRebaser.move(
                 read,

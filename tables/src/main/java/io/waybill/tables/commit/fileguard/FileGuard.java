@@ -177,6 +177,14 @@ public final class FileGuard {
         }
     }
 
+    /** The snapshot that has lately replaced a file by others, if the one with this id is known to have that change. */
+    public static @Nullable Long rewriterOf(Lineage table, @Nullable Long headId, String file) {
+        Event last = newest(table, headId, read(table, FileId.of(file)));
+        return last != null && last.fate == Fate.REWRITTEN && has(table, headId, last) == Answer.YES
+                ? last.snapshotId
+                : null;
+    }
+
     /** Refuses files that a branch was lately given, whatever has become of them since. */
     public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
         for (String file : files) {

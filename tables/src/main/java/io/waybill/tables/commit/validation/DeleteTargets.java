@@ -51,11 +51,11 @@ final class DeleteTargets {
             return !neighbours.isEmpty();
         }
         boolean global = table.spec(deletes.specId()).isUnpartitioned();
-        return (global ? files : neighbours).stream().anyMatch(file -> mayShareKey(file, deletes));
+        return (global ? files : neighbours).stream().anyMatch(file -> mayShareKey(table, file, deletes));
     }
 
     /** A column that has been dropped, or that has no statistics, rules nothing out. */
-    private boolean mayShareKey(ContentFile<?> data, DeleteFile deletes) {
+    static boolean mayShareKey(TableMetadata table, ContentFile<?> data, DeleteFile deletes) {
         for (int id : requireNonNullElse(deletes.equalityFieldIds(), List.<Integer>of())) {
             NestedField column = table.schema().findField(id);
             if (column != null && column.type().isPrimitiveType() && !mayShareValue(column, data, deletes)) {

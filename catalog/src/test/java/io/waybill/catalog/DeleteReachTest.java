@@ -1,0 +1,224 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.IdBounds.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.protocol.Checks;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** No rewrite takes rows out of a delete's reach, whichever of the two lands first. The table starts with ids 1 to 10. */
+class DeleteReachTest {
+    private enum Route {
+        ON_THE_HEAD,
+        REBASED,
+        VALIDATED
+    }
+
+    private final TestCatalog catalog = new TestCatalog();
+    private final Table table = catalog.create("t", Map.of("waybill.rebase.enabled", "true"));
+    private final DataFile old = file(table.spec());
+    private final Snapshot start = appendOld();
+
+    @ParameterizedTest
+    @EnumSource
+    void aCompactionMovesNoRowsOutOfASpecThatASinkStillDeletesIn(Route route) {
+        Reply reply = compactBesideADelete(route, file(evolve()));
+
+        assertThat(TestCatalog.text(reply)).contains(Checks.FAILED, "output-spec-id=0");
+        assertThat(deletesOf(old)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCompactionWithinAnOlderSpecLandsBesideItsDeletes(Route route) {
+        evolve();
+        DataFile output = file(TestCatalog.SPEC);
+
+        TestCatalog.metadata(compactBesideADelete(route, output));
+
+        assertThat(deletesOf(output)).hasSize(1);
+    }
+
+    @Test
+    void aStoppedSinksRowsMoveToTheNewSpecAndItsDeletesFollow() {
+        delete(7);
+        DataFile moved = file(evolve());
+        rewrite(table, table.currentSnapshot(), old, moved).commit();
+
+        table.newRowDelta().addDeletes(deleteOf(7, table.spec())).commit();
+
+        assertThat(deletesOf(moved)).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeleteOfMovedRowsIsRefusedUntilTheyAreBack(boolean byCompaction) {
+        DataFile moved = file(evolve());
+        (byCompaction
+                        ? rewrite(table, start, old, moved)
+                        : table.newOverwrite().deleteFile(old).addFile(moved))
+                .commit();
+
+        assertThatThrownBy(() -> delete(7)).hasMessageContaining("output-spec-id=0");
+        delete(11);
+
+        DataFile back = file(TestCatalog.SPEC);
+        rewrite(table, table.currentSnapshot(), moved, back).commit();
+        delete(7);
+        assertThat(deletesOf(back)).hasSize(1);
+    }
+
+    @Test
+    void anUpsertIsNotRebasedPastTheMoveOfItsRow() {
+        DataFile moved = file(evolve());
+        Prepared upsert = Prepared.of(
+                table,
+                it -> it.newRowDelta()
+                        .addDeletes(deleteOf(7, TestCatalog.SPEC))
+                        .addRows(file(TestCatalog.SPEC))
+                        .set("flink.job-id", "job")
+                        .commit());
+        rewrite(table, start, old, moved).commit();
+
+        assertThat(TestCatalog.text(send(upsert.request()))).contains("output-spec-id=0");
+        Lake.assertHolds(table, moved);
+    }
+
+    @Test
+    void rowsThatNeverWereInItsSpecStopNoSink() {
+        DataFile other = file(evolve());
+        table.newAppend().appendFile(other).commit();
+        rewrite(table, table.currentSnapshot(), other, file(table.spec())).commit();
+
+        delete(7);
+
+        assertThat(deletesOf(old)).hasSize(1);
+    }
+
+    @Test
+    void aDeleteOfMovedRowsIsRefusedThoughNoSnapshotShowsTheMoveAnyMore() {
+        DataFile moved = file(evolve());
+        rewrite(table, start, old, moved).commit();
+        rewrite(table, table.currentSnapshot(), moved, file(table.spec())).commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        catalog.failOver();
+
+        assertThatThrownBy(() -> delete(7)).hasMessageContaining("output-spec-id=0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void noPositionDeleteLandsForARewrittenFileThoughItsWriterDidNotLook(int format) {
+        table.updateProperties().set("format-version", "" + format).commit();
+        rewrite(table, start, old, file(table.spec())).commit();
+
+        assertThatThrownBy(table.newRowDelta().addDeletes(catalog.newDeletes(old, false, format))::commit)
+                .hasMessageContaining("missing data files: " + old.location());
+    }
+
+    @Test
+    void aPositionDeleteLandsOnceTheRewriteIsRolledBack() {
+        rewrite(table, start, old, file(table.spec())).commit();
+        table.manageSnapshots().rollbackTo(start.snapshotId()).commit();
+
+        table.newRowDelta().addDeletes(catalog.newDeletes(old, false, 2)).commit();
+
+        assertThat(deletesOf(old)).hasSize(1);
+    }
+
+    @Test
+    void aPositionDeleteLandsThoughItsRowsAreGoneAlready() {
+        table.newDelete().deleteFile(old).commit();
+
+        table.newRowDelta().addDeletes(catalog.newDeletes(old, false, 2)).commit();
+
+        Lake.assertHolds(table);
+    }
+
+    private Reply compactBesideADelete(Route route, DataFile output) {
+        if (route == Route.ON_THE_HEAD) {
+            delete(7);
+        }
+        ObjectNode request = Prepared.of(
+                        table, it -> rewrite(it, start, old, output).commit())
+                .request();
+        if (route != Route.ON_THE_HEAD) {
+            delete(7);
+        }
+        if (route == Route.VALIDATED) {
+            request.putObject(Checks.FIELD).put(Checks.KIND, "rewrite");
+        }
+        return send(request);
+    }
+
+    private static RewriteFiles rewrite(Table table, Snapshot read, DataFile input, DataFile output) {
+        return table.newRewrite()
+                .validateFromSnapshot(read.snapshotId())
+                .dataSequenceNumber(read.sequenceNumber())
+                .deleteFile(input)
+                .addFile(output);
+    }
+
+    private Snapshot appendOld() {
+        table.newAppend().appendFile(old).commit();
+        return table.currentSnapshot();
+    }
+
+    private PartitionSpec evolve() {
+        table.updateSpec().addField(Expressions.bucket("id", 1)).commit();
+        return table.spec();
+    }
+
+    private void delete(long id) {
+        table.newRowDelta().addDeletes(deleteOf(id, TestCatalog.SPEC)).commit();
+    }
+
+    private List<DeleteFile> deletesOf(DataFile file) {
+        table.refresh();
+        return ScannedFiles.tasks(table, "main").get(file.location()).deletes();
+    }
+
+    private Reply send(ObjectNode request) {
+        return catalog.send(Operation.COMMIT_TABLE, "t", request.toString());
+    }
+
+    private DataFile file(PartitionSpec spec) {
+        return DataFiles.builder(spec)
+                .withPath(catalog.touch())
+                .withPartitionPath(firstPartition(spec))
+                .withFileSizeInBytes(1)
+                .withMetrics(ids(1, 10))
+                .build();
+    }
+
+    private DeleteFile deleteOf(long id, PartitionSpec spec) {
+        return FileMetadata.deleteFileBuilder(spec)
+                .ofEqualityDeletes(1)
+                .withPath(catalog.touch())
+                .withPartitionPath(firstPartition(spec))
+                .withFileSizeInBytes(1)
+                .withMetrics(ids(id, id))
+                .build();
+    }
+
+    private static String firstPartition(PartitionSpec spec) {
+        return String.join(
+                "/", spec.fields().stream().map(it -> it.name() + "=0").toList());
+    }
+}
