@@ -115,7 +115,7 @@ def drawn_predicate(draw: random.Random) -> tuple[e.BooleanExpression, Truth]:
 
 
 @pytest.mark.parametrize("format_version", ["1", "2"])
-@pytest.mark.parametrize("client", [WaybillCatalog])
+@pytest.mark.parametrize("client", [RestCatalog, WaybillCatalog])
 def test_the_entry_of_a_rewritten_file_names_the_snapshot_that_removed_it(
     cluster: Cluster, name: str, client: type[RestCatalog], format_version: str
 ) -> None:

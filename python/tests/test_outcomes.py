@@ -388,18 +388,7 @@ def test_only_an_appends_repeat_is_taken_on_trust_from_a_node_that_compares_no_s
     assert ids(table) == [2]
 
 
-@pytest.mark.parametrize(
-    "stock",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="Stock PyIceberg lands it, and leaves 1, 2, 3 and 3"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("stock", [False, True])
 def test_a_delete_asserts_the_version_that_it_read_though_its_table_object_moves_on(
     cluster: Cluster, name: str, monkeypatch: pytest.MonkeyPatch, stock: bool
 ) -> None:

@@ -108,6 +108,10 @@ public record Delta(
             LiveOnce.require(snapshot.id(), before, entries, carried, manifests);
         }
         requireConsistent(snapshot, list, added, removed);
+        // One that begins a history may count the files of another.
+        if (!isFirst && snapshot.parentId() != null) {
+            requireRemovalsMade(snapshot, entries, added, removed);
+        }
         requireNoneBorrowed(snapshot, created);
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
         NeededDeletes needed = NeededDeletes.among(removed, added, parentList, manifests);
@@ -158,6 +162,42 @@ public record Delta(
                     "Snapshot %d marks %s as added, which its parent has: it must be marked as existing"
                             .formatted(snapshot.id(), anew.getFirst().path()));
         }
+    }
+
+    /**
+     * A writer that counts a removal which its list does not make chose the file in an older table than it built on. The
+     * file's rows may live on in a rival's copy, where they would escape a delete, or be doubled by this writer's copy.
+     */
+    private static void requireRemovalsMade(
+            SnapshotInfo snapshot, List<FileEntry> written, List<FileEntry> added, List<FileEntry> removed) {
+        long announced = requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L);
+        if (announced == 0) {
+            return;
+        }
+        List<FileEntry> replacedByThemselves =
+                except(filter(written, file -> file.wasAddedBy(snapshot.id())), identities(added));
+        long made = Stream.concat(removed.stream(), replacedByThemselves.stream())
+                .filter(FileEntry::isData)
+                .count();
+        if (made < announced) {
+            throw Refusal.conflict(
+                    "Snapshot %d says that it removes %d data files, but removes %d: it was planned on an older table"
+                            .formatted(snapshot.id(), announced, made));
+        }
+    }
+
+    /**
+     * Its manifests that mark a file which it removes with another snapshot's id, as PyIceberg's and Paimon's do. Iceberg's
+     * validations pass over such an entry, so a rival's delete would land though its file has gone.
+     */
+    public List<Contents> mislabelled() {
+        Set<String> gone = identities(removed);
+        return created.stream()
+                .filter(own -> own.manifest().snapshotId() == snapshot.id())
+                .filter(own -> own.entries().stream()
+                        .anyMatch(file ->
+                                !file.isLive() && file.snapshotId() != snapshot.id() && gone.contains(file.identity())))
+                .toList();
     }
 
     /** A manifest that a client keeps from a lost attempt spells out the ids which its files had in that attempt, or none. */

@@ -277,6 +277,7 @@ public final class SentSnapshot {
                 || read.staleList()
                 || WrittenSchema.lacksIds(listFile.get())
                 || read.staleFiles()
+                || !read.mislabelled().isEmpty()
                 || !read.check().corrections().isEmpty()
                 || numberForRewrite(read, table, parentInRequest) != null;
     }

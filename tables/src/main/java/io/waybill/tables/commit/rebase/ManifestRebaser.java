@@ -152,7 +152,13 @@ public final class ManifestRebaser {
         if (renumber) {
             renumber(own, replaced);
         } else {
-            own.forEach(this::adopt);
+            Set<String> mislabelled = Delta.paths(
+                    delta.mislabelled().stream().map(Contents::manifest).toList());
+            for (Contents it : own) {
+                if (!mislabelled.contains(it.manifest().path()) || !relabel(it)) {
+                    adopt(it);
+                }
+            }
         }
         return true;
     }
@@ -247,7 +253,7 @@ public final class ManifestRebaser {
             kept.put(earlier.path(), earlier);
             return;
         }
-        if (lacksRanges(own) && !manifest.hasDeletedFiles() && split(own)) {
+        if (lacksRanges(own) && !manifest.hasDeletedFiles() && copyInParts(own, _ -> {})) {
             return;
         }
         if (manifest.sequenceNumber() != sequence
@@ -258,6 +264,21 @@ public final class ManifestRebaser {
         }
         created.add(manifest.unnumbered(own.entries()));
         contents.put(manifest.path(), file);
+    }
+
+    /** Copies a manifest with this snapshot's id in the entries of its removals. Returns false if it cannot be copied faithfully. */
+    private boolean relabel(Contents own) {
+        Manifest source = own.manifest();
+        Set<String> gone = removed(delta, source.content());
+        return copyInParts(
+                own,
+                builder -> LiveFile.openWithDeleted(source, own.file(), table.formatVersion(), specOf(source))
+                        .forEach(live -> {
+                            if (!live.entry().isLive()
+                                    && gone.contains(live.entry().identity())) {
+                                builder.of(live).delete(live);
+                            }
+                        }));
     }
 
     private Manifest upload(Manifest original, AvroFile file) {
@@ -312,10 +333,10 @@ public final class ManifestRebaser {
      * Copies a manifest in parts that have partition ranges. Returns false if it cannot be copied faithfully. Its added
      * files come first and apart, since Spark's streams count a snapshot's entries and stop at the number that it added.
      */
-    private boolean split(Contents own) {
+    private boolean copyInParts(Contents own, Consumer<SplitBuilder> removals) {
         try {
-            created.addAll(Stream.concat(part(own, true).stream(), part(own, false).stream())
-                    .toList());
+            List.of(part(own, true), part(own, false), copy(own.manifest(), removals))
+                    .forEach(created::addAll);
             return true;
         } catch (Refusal _) {
             return false;
