@@ -94,7 +94,7 @@ class OddRequestsTest {
     @BeforeAll
     static void start(@TempDir Path dir) throws IOException {
         cluster = LocalCluster.in(dir).brief().start();
-        python = new PyIceberg(cluster.clientProperties(), dir);
+        python = new PyIceberg(PyIceberg.class.getResource("use_tables.py"), cluster.clientProperties(), dir);
         stock = new RESTCatalog();
         stock.initialize("odd", cluster.clientProperties());
     }
