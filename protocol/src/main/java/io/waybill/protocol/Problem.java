@@ -27,8 +27,8 @@ public enum Problem {
     /** A change came with a token that does not hold. Unlike a 401, this makes no client delete its files. */
     TOKEN_REFUSED(419, "AuthenticationTimeoutException"),
     NO_SUCH_WAREHOUSE(404, "NoSuchWarehouseException"),
-    /** In place of a 503, for a commit that creates its table.  */
-    CREATE_UNKNOWN(504, "CommitStateUnknownException"),
+    /** In place of a 503, for a commit whose sender would take that for a failure. */
+    OUTCOME_UNKNOWN(504, "CommitStateUnknownException"),
     /** The request was not applied, and the catalog cannot tell whether its work or its files are in the table. */
     CANNOT_TELL(422, "CannotTellException"),
     /** The events after a cursor can no longer all be had. Only reads get it, so no key record holds it. */

@@ -9,7 +9,6 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
-import io.waybill.protocol.Problem;
 import io.waybill.server.http.Listener;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -40,18 +39,6 @@ class HttpTest {
 
     @AutoClose
     private final FakeNode node = node(FakeNode.ROOMY);
-
-    /** Iceberg 1.10 cleans up after a create's 503, though the commit may still land. */
-    @ParameterizedTest
-    @CsvSource({"assert-create, 504", "assert-table-uuid, 503"})
-    void aCreateWhoseOutcomeIsUnknownGetsNo503(String requirement, int status) {
-        node.catalog = _ -> Reply.error(Problem.UNAVAILABLE, "No majority");
-        byte[] body = "{\"requirements\": [{\"type\": \"%s\"}], \"updates\": []}"
-                .formatted(requirement)
-                .getBytes(UTF_8);
-
-        assertThat(node.start("POST", TABLE, body).join().statusCode()).isEqualTo(status);
-    }
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -279,7 +266,7 @@ class HttpTest {
         }
     }
 
-    private static FakeNode node(Listener.Limits limits) {
+    static FakeNode node(Listener.Limits limits) {
         return new FakeNode("n1", new ConcurrentHashMap<>(), limits);
     }
 

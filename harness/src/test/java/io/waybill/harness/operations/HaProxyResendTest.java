@@ -35,6 +35,7 @@ class HaProxyResendTest {
     private final List<String> keys = new CopyOnWriteArrayList<>();
 
     private volatile int answer = 204;
+    private String library = "Apache Iceberg 1.12.0";
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -89,6 +90,18 @@ class HaProxyResendTest {
                 .isEqualTo(429);
     }
 
+    @ParameterizedTest
+    @CsvSource({"429, 2", "503, 4", "504, 4"})
+    void pyIcebergsCommitIsResentAndThenToldUnknownInItsOwnTerms(int nodesAnswer, int copies, @TempDir Path dir)
+            throws Exception {
+        answer = nodesAnswer;
+        library = "PyIceberg 0.11.1";
+
+        assertThat(send("POST", "/v1/namespaces/a/tables/t", false, "[{\"action\": \"add-snapshot\"}]", dir))
+                .isEqualTo(504);
+        assertThat(keys).hasSize(copies);
+    }
+
     private int send(String method, String path, boolean keyed, String body, Path dir) throws Exception {
         InetSocketAddress address = new InetSocketAddress(InetAddress.ofLiteral(Ports.HOST), PORTS.http(1));
         HttpServer node = HttpServer.create(address, 0, "/", exchange -> {
@@ -111,6 +124,7 @@ class HaProxyResendTest {
                         .build()) {
             var request =
                     HttpRequest.newBuilder(proxy.uri().resolve(path)).method(method, BodyPublishers.ofString(body));
+            request.header("X-Client-Version", library);
             if (keyed) {
                 request.header("Idempotency-Key", KEY);
             }

@@ -1,20 +1,15 @@
 package io.waybill.server.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CharMatcher;
-import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Delegation;
@@ -42,10 +37,6 @@ public final class IcebergApi {
     private static final String TABLE = NAMESPACE + "/tables/{table}";
     private static final String VIEW = NAMESPACE + "/views/{view}";
     private static final int MAX_CLIENT_LENGTH = 200;
-    private static final byte[] ASSERT_CREATE = "assert-create".getBytes(UTF_8);
-    private static final Reply CREATE_UNKNOWN = Reply.error(
-            Problem.CREATE_UNKNOWN,
-            "The cluster or its storage is unavailable, and the table may yet be created. Keep its files");
 
     private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
@@ -155,24 +146,8 @@ public final class IcebergApi {
                 Request request = request(operation, call, key);
                 return delegation == null ? catalog.handle(request) : delegation.handle(call, request, catalog);
             });
-            return operation == Operation.COMMIT_TABLE ? safeForCreates(reply, call.body()) : reply;
+            return operation == Operation.COMMIT_TABLE ? UnknownOutcome.inSendersTerms(reply, call) : reply;
         });
-    }
-
-    /** Iceberg 1.10 deletes the manifests of a create that gets a 503, though that commit may still land. */
-    private static CompletableFuture<Reply> safeForCreates(CompletableFuture<Reply> pending, byte[] commit) {
-        return pending.exceptionallyCompose(failure ->
-                        Throwables.getCausalChain(failure).stream().anyMatch(UnavailableException.class::isInstance)
-                                        && creates(commit)
-                                ? CompletableFuture.completedFuture(CREATE_UNKNOWN)
-                                : CompletableFuture.failedFuture(failure))
-                .thenApply(reply ->
-                        reply.status() == Problem.UNAVAILABLE.status() && creates(commit) ? CREATE_UNKNOWN : reply);
-    }
-
-    /** It is not parsed for this, since any other commit may get a 504 as well. */
-    private static boolean creates(byte[] commit) {
-        return Bytes.indexOf(commit, ASSERT_CREATE) >= 0;
     }
 
     /** Minting may wait for the ledger, and a node that is catching up should forward what it can meanwhile. */

@@ -1,0 +1,38 @@
+package io.waybill.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.waybill.catalog.Reply;
+import io.waybill.protocol.Problem;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UnknownOutcomeTest {
+    @AutoClose
+    private final FakeNode node = HttpTest.node(FakeNode.ROOMY);
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            PyIceberg 0.11.1,      assert-table-uuid, 504
+            0.14.1,                assert-table-uuid, 504
+            Apache Iceberg 1.12.0, assert-table-uuid, 503
+            Apache Iceberg 1.10.1, assert-create,     504
+            ,                      assert-table-uuid, 503
+            ,                      assert-create,     504
+            """)
+    void aCommitThatMayHaveLandedGetsAStatusThatItsLibraryTakesForThat(String library, String requirement, int status) {
+        node.catalog = _ -> Reply.error(Problem.UNAVAILABLE, "No majority");
+        byte[] body = "{\"requirements\": [{\"type\": \"%s\"}], \"updates\": []}"
+                .formatted(requirement)
+                .getBytes(UTF_8);
+        String[] headers = library == null ? new String[0] : new String[] {"X-Client-Version", library};
+
+        var reply =
+                node.start("POST", "/v1/namespaces/db/tables/t", body, headers).join();
+
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.body()).asString(UTF_8).contains("No majority", "\"code\":" + status);
+    }
+}
