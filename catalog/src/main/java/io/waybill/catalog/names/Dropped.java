@@ -76,6 +76,11 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         return rows.get(timeKey(tableId)) != null;
     }
 
+    /** The answer becomes a condition of the transaction. */
+    static boolean isDropped(Transaction transaction, long tableId) {
+        return transaction.exists(timeKey(tableId));
+    }
+
     /** Whether a table was dropped over a day ago, so that its files may go at any moment. */
     public static boolean isPastItsDay(Ledger ledger, long tableId) {
         byte[] time = ledger.rows().get(timeKey(tableId));

@@ -143,7 +143,7 @@ public record TableDirectories(List<String> own, List<String> former, boolean ma
         return covers(one, other) || covers(other, one);
     }
 
-    private static boolean covers(String outer, String inner) {
+    static boolean covers(String outer, String inner) {
         return (inner + "/").startsWith(outer + "/");
     }
 }

@@ -14,6 +14,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Optional;
@@ -76,6 +77,9 @@ public final class TableNames {
                                 "Cannot bring back " + name + ": its file " + missing + " is gone"));
         Names.take(transaction, name, Names.tableRow(chosen.table.id()));
         chosen.drop.undo(transaction);
+        Placement placement = Placement.of(chosen.table.definition().metadata());
+        // It names no directory that it did not have, so its caller need not be an admin.
+        new Overlaps(transaction, true).place(name.namespace(), chosen.table.id(), null, placement);
         transaction.put(CheckRow.key(chosen.table.id()), CheckRow.unchecked(chosen.drop.atMillis()));
         new Changed(chosen.table.id(), name).record(transaction);
         transaction.announce(Event.of(Event.Kind.UNDROP_TABLE, name, chosen.uuid()));

@@ -8,6 +8,7 @@ import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Overlaps;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
@@ -250,7 +251,8 @@ final class Attempt {
                     return unchanged(table);
                 }
             }
-            targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()))));
+            Overlaps overlaps = new Overlaps(transaction, !commit.caller().confined());
+            targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()), overlaps)));
             if (inFlight.isForfeited(commit)) {
                 throw Refusal.cannotTell(
                         "Another request with some of the same files has just been refused, and its sender may delete them");
@@ -282,9 +284,9 @@ final class Attempt {
         }
     }
 
-    private TableState apply(Target target, @Nullable Draft draft) {
+    private TableState apply(Target target, @Nullable Draft draft, Overlaps overlaps) {
         try {
-            return target.apply(draft, extras, transaction, step.uploads());
+            return target.apply(draft, extras, transaction, overlaps, step.uploads());
         } catch (Refusal refusal) {
             throw ofWholeCommit(refusal);
         }

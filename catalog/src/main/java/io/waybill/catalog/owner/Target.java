@@ -13,6 +13,7 @@ import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -27,6 +28,8 @@ import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Authorship;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Effect;
 import io.waybill.tables.state.Head;
@@ -252,7 +255,8 @@ final class Target {
     }
 
     /** Makes the table's next version, and adds it and its name to the transaction. */
-    TableState apply(@Nullable Draft draft, List<Long> extras, Transaction transaction, Uploads uploads) {
+    TableState apply(
+            @Nullable Draft draft, List<Long> extras, Transaction transaction, Overlaps overlaps, Uploads uploads) {
         TableIdentifier name = change.name();
         if (change.naming() == TableChange.Naming.ASSERT_CREATE && namedId != null) {
             throw new Refusal(Problem.ALREADY_EXISTS, "Requirement failed: table already exists: " + name);
@@ -277,7 +281,18 @@ final class Target {
         if (!registers()) {
             draft.attributeTo(caller.principal().name());
         }
+        Definition before = draft.isNew() ? null : draft.definition();
         change().applyTo(draft, uploads);
+        if (creates() && namedId != null) {
+            overlaps.vacate(namedId);
+        }
+        if (!draft.definition().equals(before)) {
+            overlaps.place(
+                    name.namespace(),
+                    draft.tableId(),
+                    before == null ? null : Placement.of(before.metadata()),
+                    Placement.of(draft.definition().metadata()));
+        }
         if (caller.key() == null) {
             repeats.requireNoResend(draft);
         }

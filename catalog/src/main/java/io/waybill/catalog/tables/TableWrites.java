@@ -20,6 +20,7 @@ import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Commit;
 import io.waybill.catalog.owner.Departure;
@@ -192,9 +193,7 @@ public final class TableWrites {
                     false);
         }
         warehouse.requireDirectory(metadata.location());
-        if (request.caller().confined()) {
-            Footprints.complete(ledger);
-        }
+        Footprints.complete(ledger);
         return decider.transact(ticket, transaction -> {
             if (request.caller().confined()) {
                 Confined.requireAllowed(null, metadata, homeOf(name, metadata));
@@ -202,6 +201,8 @@ public final class TableWrites {
             }
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
+            new Overlaps(transaction, !request.caller().confined())
+                    .place(name.namespace(), -1, null, Definition.Placement.of(metadata));
             if (!request.caller().principal().isAnonymous()) {
                 Homes.stage(transaction, name, metadata.location());
             }
@@ -293,11 +294,11 @@ public final class TableWrites {
     }
 
     private List<TableChange> confined(Request request, List<TableChange> changes) {
+        if (changes.stream().anyMatch(it -> it.naming() != Naming.KEEP)) {
+            Footprints.complete(ledger);
+        }
         if (!request.caller().confined()) {
             return changes;
-        }
-        if (changes.stream().anyMatch(it -> it.naming() == Naming.CREATE || it.naming() == Naming.ASSERT_CREATE)) {
-            Footprints.complete(ledger);
         }
         Map<String, TableIdentifier> claimed = new ConcurrentHashMap<>();
         return changes.stream()

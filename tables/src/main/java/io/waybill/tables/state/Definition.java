@@ -100,6 +100,10 @@ public final class Definition {
 
     /** Which table a definition is of, and where it puts files. */
     public record Placement(String uuid, String location, Map<String, String> properties) {
+        public static Placement of(TableMetadata table) {
+            return new Placement(table.uuid(), table.location(), table.properties());
+        }
+
         public Territory territory() {
             return new Territory(location, properties);
         }

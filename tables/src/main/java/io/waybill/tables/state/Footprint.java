@@ -15,6 +15,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * An index from directories to the tables that have ever had files in them or below. Every commit enters its files'
@@ -231,6 +234,35 @@ public final class Footprint {
         Set<Long> tables = new HashSet<>();
         collect(rows, below(widest), tables, limit);
         return tables;
+    }
+
+    /**
+     * Visits the tables that are entered in or below a directory, while the visitor returns true.
+     *
+     * @param require takes the conditions that the search has missed no entry
+     */
+    public static void searchInside(Rows rows, String directory, Consumer<Condition> require, LongPredicate visitor) {
+        search(rows, below(directory), require, visitor);
+    }
+
+    /** The same for those that are entered right under a directory, and then under each one around it. */
+    public static void searchAround(Rows rows, String directory, Consumer<Condition> require, LongPredicate visitor) {
+        for (String outer = directory; !outer.isEmpty(); outer = parentOf(outer)) {
+            search(rows, exactly(outer), require, visitor);
+        }
+    }
+
+    private static void search(Rows rows, Packer prefix, Consumer<Condition> require, LongPredicate visitor) {
+        AtomicReference<byte[]> from = new AtomicReference<>(prefix.pack());
+        AtomicBoolean goesOn = new AtomicBoolean(true);
+        rows.scan(prefix.pack(), prefix.packEnd(), (key, row) -> {
+            require.accept(new Condition.Empty(from.getAndSet(Bytes.concat(key, new byte[1])), key));
+            goesOn.set(visitor.test(new Unpacker(row).number()));
+            return goesOn.get();
+        });
+        if (goesOn.get()) {
+            require.accept(new Condition.Empty(from.get(), prefix.packEnd()));
+        }
     }
 
     /** The condition that no table has had files in a directory or below it. */
