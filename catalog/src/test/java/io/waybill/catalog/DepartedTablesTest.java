@@ -42,7 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
 class DepartedTablesTest {
-    private final TestCatalog catalog = new TestCatalog();
+    private final TestCatalog catalog = TestCatalog.thatAllowsOverlaps();
     private final Map<String, String> shared = Map.of("write.data.path", catalog.warehouse + "/data");
 
     @Test

@@ -33,7 +33,7 @@ class JanitorTest {
             "history.expire.max-snapshot-age-ms", "60000",
             "commit.manifest.min-count-to-merge", "4");
 
-    private final TestCatalog catalog = new TestCatalog();
+    private final TestCatalog catalog = TestCatalog.thatAllowsOverlaps();
 
     @Test
     void aChangedTableGetsAMetadataFileWithoutBeingLoaded() {

@@ -106,7 +106,10 @@ class OverwrittenFilesTest extends OnOneTable {
         ManifestFile staged = stagedAt(path, Lake.file(table));
         other.newFastAppend().appendManifest(staged).commit();
         table.newFastAppend().appendManifest(staged).commit();
-        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
+        table.updateProperties()
+                .set("commit.manifest.min-count-to-merge", "2")
+                .set("waybill.shared-location.enabled", "true")
+                .commit();
         table.newAppend().appendFile(Lake.file(table)).commit();
         registerAgain();
         if (surveyedByAnEarlierRelease) {

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No deletion takes a file from another table, however and whenever that table came to name it. */
 class SharedFilesTest {
-    private final TestCatalog catalog = new TestCatalog();
+    private final TestCatalog catalog = TestCatalog.thatAllowsOverlaps();
     private final Table original = create("original");
     private final DataFile file = append("original", Lake.file(original));
 

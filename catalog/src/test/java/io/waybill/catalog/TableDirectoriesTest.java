@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a grant on a table opens after an admin has put another table inside it. */
 class TableDirectoriesTest {
-    private final TestCatalog catalog = new TestCatalog();
+    private final TestCatalog catalog = TestCatalog.thatAllowsOverlaps();
     private final Table outer = catalog.create("outer", Map.of());
     private final Table inner = catalog.create("inner", Map.of());
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
+import io.waybill.catalog.names.Overlaps;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
@@ -124,6 +125,12 @@ final class TestCatalog {
             raiseFormat();
         }
         send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
+    }
+
+    static TestCatalog thatAllowsOverlaps() {
+        TestCatalog catalog = new TestCatalog();
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"%s\": \"true\"}}".formatted(Overlaps.ALLOWED));
+        return catalog;
     }
 
     /** As if a node of release 6335daf were still a member. */

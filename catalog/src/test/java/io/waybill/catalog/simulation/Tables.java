@@ -5,6 +5,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.names.Managed;
+import io.waybill.catalog.names.Overlaps;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.state.WindowRule;
@@ -34,6 +35,7 @@ final class Tables {
         properties.put(RebaseConsent.ENABLED, "" + scheduler.chance(0.5));
         properties.put(RebaseConsent.NO_MERGES, "true");
         properties.put(RebaseConsent.NO_OVERWRITES, "true");
+        properties.put(Overlaps.ALLOWED, "true");
         properties.put(Retention.ENABLED, "" + scheduler.chance(0.6));
         properties.put(TableProperties.MAX_SNAPSHOT_AGE_MS, scheduler.pick(List.of("50", "3600000")));
         properties.put(TableProperties.MANIFEST_MIN_MERGE_COUNT, scheduler.pick(List.of("2", "4", "100")));
