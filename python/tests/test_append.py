@@ -42,8 +42,11 @@ def held(table: Table) -> list[int]:
     return sorted(table.scan().to_arrow()["id"].to_pylist())
 
 
-def described(table: Table) -> list[str]:
+def described(table: Table, with_bounds: bool = True) -> list[str]:
     files = [task.file for task in table.scan().plan_files()]
+    for file in [] if with_bounds else files:
+        file.lower_bounds.clear()
+        file.upper_bounds.clear()
     by_column = (
         "column_sizes",
         "value_counts",
@@ -73,7 +76,8 @@ def assert_same_files(cluster: Cluster, name: str, keys: pa.Array, transform: st
         table.update_spec().add_field("key", transform).commit()
         table.append(data)
 
-    assert described(tables[1]) == described(tables[0]) != []
+    # The bounds of a float may hide a NaN, so only the stock catalog states them.
+    assert described(tables[1]) == described(tables[0], with_bounds=not pa.types.is_floating(keys.type)) != []
 
 
 @pytest.mark.parametrize("in_manifest", [False, True])

@@ -18,6 +18,8 @@ from pyiceberg.table.refs import MAIN_BRANCH, SnapshotRefType
 from pyiceberg.types import FixedType, IcebergType, PrimitiveType, StructType, UUIDType
 from pyiceberg.utils.config import Config
 
+from waybill.files import vet
+
 if TYPE_CHECKING:
     import pyarrow as pa
 
@@ -44,7 +46,9 @@ def write_files(table: TableMetadata, io: FileIO, rows: pa.Table) -> list[DataFi
         raise ValueError(f"Expected PyArrow table, got: {rows}")
     downcast = Config().get_bool(DOWNCAST_NS_TIMESTAMP_TO_US_ON_WRITE) or False
     _check_pyarrow_schema_compatible(table.schema(), rows.schema, downcast, table.format_version)
-    return list(_dataframe_to_data_files(table, rows, io)) if len(rows) else []
+    files = list(_dataframe_to_data_files(table, rows, io)) if len(rows) else []
+    vet(files, table.schema(), io)
+    return files
 
 
 def request(table: TableMetadata, io: FileIO, branch: str, files: list[DataFile], summary: Mapping[str, str]) -> bytes:

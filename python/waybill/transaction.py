@@ -7,7 +7,7 @@ import hashlib
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from pyiceberg.expressions import And, BooleanExpression, Not, Or
 from pyiceberg.expressions.parser import parse
@@ -20,16 +20,26 @@ from pyiceberg.table.update import (
     AddSnapshotUpdate,
     AssertLastAssignedFieldId,
     AssertRefSnapshotId,
+    AssertTableUUID,
     RemoveSnapshotRefUpdate,
     SetCurrentSchemaUpdate,
     SetSnapshotRefUpdate,
     TableRequirement,
     TableUpdate,
+    UpdatesAndRequirements,
     update_table_metadata,
 )
-from pyiceberg.table.update.snapshot import UpdateSnapshot, _DeleteFiles, _OverwriteFiles
+from pyiceberg.table.update.snapshot import (
+    UpdateSnapshot,
+    _DeleteFiles,
+    _FastAppendFiles,
+    _MergeAppendFiles,
+    _OverwriteFiles,
+    _SnapshotProducer,
+)
 from pyiceberg.typedef import EMPTY_DICT
 
+from waybill.files import vet
 from waybill.filters import two_valued
 from waybill.resender import stating
 
@@ -54,13 +64,15 @@ class WaybillTransaction(Transaction):
         self._steps: list[str] = []
         self._additions = 0
         self._in_step = False
+        self._branches_read: set[str] = set()
         # By writer and branch: the number in its last snapshot, and the properties of a later call that made none.
         self._kept: dict[tuple[str, str | None], str | None] = {}
         self._idle: dict[tuple[str, str | None], dict[str, str]] = {}
 
     @property
     def table_metadata(self) -> TableMetadata:
-        return update_table_metadata(self._planned_on(), self._updates)
+        metadata = update_table_metadata(self._planned_on(), self._updates)
+        return _read_by_current_schema(metadata) if self._in_step else metadata
 
     def _planned_on(self) -> TableMetadata:
         """The version that it first looked at."""
@@ -122,6 +134,7 @@ class WaybillTransaction(Transaction):
             self._in_step = True
             with self._append_snapshot_producer(snapshot_properties, branch):
                 pass
+        self._assert_branches_read()
         named = [summary for summary in _summaries(self._updates) if summary[WRITER] is not None]
         steps = ",".join(self._steps) if named else ""
         for summary in named:
@@ -130,6 +143,18 @@ class WaybillTransaction(Transaction):
             table = super().commit_transaction()
         self._begin()
         return table
+
+    def _assert_branches_read(self) -> None:
+        """A step that finds nothing to do stages nothing, but that too is right only for the version that it read."""
+        for branch in sorted(self._branches_read - self._asserted_refs()):
+            head = self._planned_on().refs.get(branch)
+            expected = {"ref": branch, "snapshot-id": head and head.snapshot_id}
+            self._requirements += (AssertRefSnapshotId.model_validate(expected),)
+        if self._branches_read and not self._updates:
+            # PyIceberg sends no commit without updates.
+            latest = self._table.catalog.load_table(self._table.name()).metadata
+            for requirement in (AssertTableUUID(uuid=self._planned_on().table_uuid), *self._requirements):
+                requirement.validate(latest)
 
     @contextmanager
     def _step(self, words: str, snapshot_properties: dict[str, str], branch: str | None) -> Iterator[None]:
@@ -142,6 +167,7 @@ class WaybillTransaction(Transaction):
             yield
         finally:
             self._in_step = False
+        self._branches_read.add(branch or MAIN_BRANCH)
         self._steps.append(hashlib.sha256(f"{self._additions} {branch} {words}".encode()).hexdigest()[:8])
         self._note_run(snapshot_properties, branch)
 
@@ -214,12 +240,34 @@ class WaybillCreateTransaction(WaybillTransaction, CreateTableTransaction):
 
 
 class _Update(UpdateSnapshot):
+    def fast_append(self) -> _FastAppendFiles:
+        return _FastAppend(Operation.APPEND, self._transaction, self._io, None, self._snapshot_properties, self._branch)
+
+    def merge_append(self) -> _MergeAppendFiles:
+        return _MergeAppend(
+            Operation.APPEND, self._transaction, self._io, self._branch, None, self._snapshot_properties
+        )
+
     def overwrite(self, commit_uuid: uuid.UUID | None = None) -> _OverwriteFiles:
         operation = super().overwrite(commit_uuid)._operation
         return _Overwrite(operation, self._transaction, self._io, commit_uuid, self._snapshot_properties, self._branch)
 
 
-class _Overwrite(_OverwriteFiles):
+class _Vetted(_SnapshotProducer[Any]):
+    def _commit(self) -> UpdatesAndRequirements:
+        vet(self._added_data_files, self._transaction.table_metadata.schema(), self._io)
+        return super()._commit()
+
+
+class _FastAppend(_Vetted, _FastAppendFiles):
+    pass
+
+
+class _MergeAppend(_Vetted, _MergeAppendFiles):
+    pass
+
+
+class _Overwrite(_Vetted, _OverwriteFiles):
     def _deleted_entries(self) -> list[ManifestEntry]:
         """PyIceberg leaves the id of the snapshot that added each file, so other writers' validations miss them."""
         return [
@@ -253,6 +301,14 @@ class _NotedDelete(_DeleteFiles):
     def commit(self) -> None:
         super().commit()
         self._transaction._note_run(self.snapshot_properties, self._target_branch)
+
+
+def _read_by_current_schema(metadata: TableMetadata) -> TableMetadata:
+    """PyIceberg scans a branch by its head's schema, so an upsert would compare its rows with old columns."""
+    heads = {ref.snapshot_id for ref in metadata.refs.values()}
+    current = {"schema_id": metadata.current_schema_id}
+    snapshots = [each.model_copy(update=current) if each.snapshot_id in heads else each for each in metadata.snapshots]
+    return metadata.model_copy(update={"snapshots": snapshots})
 
 
 def _summaries(updates: tuple[TableUpdate, ...]) -> list[Summary]:
