@@ -101,8 +101,10 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
         String nodes = sender.nodes().seeds().stream().map(URI::toString).collect(Collectors.joining(","));
         // Keys that come beside a signer only read.
         if (config.containsKey(REFRESH_ENDPOINT) && !config.containsKey(RemoteSigning.ENDPOINT)) {
-            Map.copyOf(all).forEach((name, value) -> all.put(PROVIDER + "." + name, value));
+            // Iceberg prefers plain keys to a provider, and in 1.10 passes a provider only what has its prefix.
+            Map<String, String> forProvider = Map.copyOf(all);
             all.keySet().removeIf(DelegatedStorage::isKey);
+            forProvider.forEach((name, value) -> all.put(PROVIDER + "." + name, value));
             // It is named in text, so that applications without Amazon's SDK never load it.
             all.put(PROVIDER, "io.waybill.client.VendedKeys");
             all.put(PROVIDER + "." + VendedKeys.ENDPOINT, config.get(REFRESH_ENDPOINT));
