@@ -185,7 +185,7 @@ public final class TableChecks {
     private void awaitChecks(List<Changed> tables, Function<String, RuntimeException> refusal) {
         long epoch = Gap.epochOf(ledger);
         List<CompletableFuture<Finding>> searches =
-                tables.stream().map(it -> search(it.name(), it.tableId())).toList();
+                tables.stream().map(this::currentFinding).toList();
         waits.whileWanted(
                 PATIENCE,
                 CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new)),
@@ -199,6 +199,15 @@ public final class TableChecks {
                         + tables.get(i).name() + " while they were searched. Try again");
             }
         }
+    }
+
+    /** A search that was already under way may have missed a file before it was brought back. The next one costs one request. */
+    private CompletableFuture<Finding> currentFinding(Changed table) {
+        CompletableFuture<Finding> earlier = running.get(table.tableId());
+        return earlier == null
+                ? search(table.name(), table.tableId())
+                : earlier.thenCompose(
+                        found -> found.missingFile == null ? earlier : search(table.name(), table.tableId()));
     }
 
     /** A node runs one search for a table at a time, and it outlives the request that starts it. */
