@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.FileIO;
@@ -19,8 +20,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the disk guard's progress marks, or the archive, in a folder of storage, where losing a node's disk does not lose them. */
 record BlobMarks(FileIO storage, List<String> warehouses, String root) implements MarkStore {
+    private static final Pattern SHORT_LIVED = Pattern.compile("(pledges|\\p{XDigit}{16}|probes|archived)/");
+
     BlobMarks(FileIO storage, List<String> warehouses) {
         this(storage, warehouses, "/_waybill/marks/");
+    }
+
+    /** Whether a file is of a kind that each node writes and covers all day: a mark of its log, a probe or a receipt. */
+    boolean isShortLived(String file) {
+        String folder = location("");
+        return file.startsWith(folder)
+                && SHORT_LIVED.matcher(file.substring(folder.length())).lookingAt();
     }
 
     @Override

@@ -402,6 +402,7 @@ public final class Node implements AutoCloseable {
             directories.requireMounted(config.catalog().warehouses(), config.dataDirectory());
         } else if (storage instanceof LeanS3FileIO s3) {
             s3.hedge(Uploads::isWrittenOnce);
+            s3.keepNoVersionsOf(marks(config, storage)::isShortLived);
         }
         return storage;
     }

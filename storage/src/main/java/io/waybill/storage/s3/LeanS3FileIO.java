@@ -28,6 +28,7 @@ public final class LeanS3FileIO extends WholeFileIO {
     private static final List<byte[]> NO_BODY = List.of();
 
     private transient volatile @Nullable S3Client client;
+    private transient volatile @Nullable Predicate<String> isShortLived;
     private boolean deletes;
 
     public static boolean handles(String location) {
@@ -50,6 +51,16 @@ public final class LeanS3FileIO extends WholeFileIO {
      */
     public void hedge(Predicate<String> isWrittenOnce) {
         client().hedge(isWrittenOnce);
+    }
+
+    /**
+     * From now on, in a bucket with versioning, leaves no version behind when it overwrites or deletes some files.
+     *
+     * @param isShortLived whether nobody wants a location's old versions, and it can do no harm by outlasting a deletion.
+     *     That uncovers any version of which this process was not told.
+     */
+    public void keepNoVersionsOf(Predicate<String> isShortLived) {
+        this.isShortLived = deletes ? isShortLived : null;
     }
 
     @Override
@@ -90,12 +101,16 @@ public final class LeanS3FileIO extends WholeFileIO {
 
     @Override
     protected void write(String location, List<byte[]> blocks) throws IOException {
-        call(HttpMethod.PUT, location, blocks);
+        Response stored = call(HttpMethod.PUT, location, blocks);
+        Predicate<String> shortLived = isShortLived;
+        if (shortLived != null && shortLived.test(location)) {
+            client().versions.wrote(S3Location.ofFile(location), stored.version());
+        }
     }
 
     @Override
     protected void delete(String location) throws IOException {
-        if (deletes) {
+        if (deletes && !client().versions.eraseLatest(S3Location.ofFile(location))) {
             call(HttpMethod.DELETE, location, NO_BODY);
         }
     }

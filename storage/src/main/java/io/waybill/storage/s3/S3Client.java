@@ -37,6 +37,8 @@ final class S3Client implements AutoCloseable {
     /** A larger transfer is slow for its size and not by luck, and its loser would hold memory that nobody counts. */
     private static final int MAX_HEDGED_BYTES = 256 << 10;
 
+    final OwnVersions versions = new OwnVersions(this);
+
     private final S3Settings settings;
     private final Signer signer;
     private final Connections connections;
@@ -124,6 +126,16 @@ final class S3Client implements AutoCloseable {
             return DeleteObjects.deletedAll(send(request, afterHedgedWritesOf(files)));
         } catch (AccessDeniedException _) {
             return false;
+        }
+    }
+
+    /** Fails unless the reply names that version, since storage that ignores the parameter deletes the present one. */
+    void deleteVersion(S3Location file, String version) throws IOException {
+        Map<String, String> query = Map.of("versionId", version);
+        S3Request request =
+                S3Request.of(HttpMethod.DELETE, shardOf(file), settings.pathStyle(), file, query, Map.of(), List.of());
+        if (!version.equals(send(request, Sender.ONCE).version())) {
+            throw new IOException("%s did not say that it deleted version %s".formatted(request.endpoint(), version));
         }
     }
 
