@@ -24,6 +24,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Damage that spreads](damage.md)
 - [A node that copies checkpoints for ever](copying-for-ever.md)
 - [Faults that overlap](overlapping-faults.md)
+- [Cuts that let heartbeats through](partial-cuts.md)
 
 ## Backups and the archive
 

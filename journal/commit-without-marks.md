@@ -4,6 +4,7 @@
 
 At 6335daf every command waited for a majority's marks in storage, each voter with one write in flight, so for one and a half writes.
 [The model](commit-rule-model.md) found a rule that needs none while every voter is healthy. This page is about building it.
+It was the default at 60f72f1d, and [is now off](bugs/BR43-every-disk-goes-back.md).
 
 ## Where each step of the rule is
 

@@ -37,6 +37,6 @@ not the limit on versions, and it would widen what a rollback of every disk can 
 
 ## What is left
 
-- Versions and delete markers still pile up without a lifecycle rule, though no start or commit has to pass them. A takeover lists all of `_waybill/marks/`, and so does.
+- Versions and delete markers still pile up without a lifecycle rule, though no start or commit has to pass them. A takeover lists all of `_waybill/marks/`, and so does. Both were [fixed later](bugs/BR46-marks-pile-up.md).
 - Once the members differ from the founders, each node rewrites one file under `voters/` every 10 s, which is 26,000 versions a day for three.
 - A lifecycle rule that expires current objects would cut a series at its root, and the node would take it for empty. The manual forbids such a rule.
