@@ -230,7 +230,7 @@ class WindowTest extends OnOneTable {
         String file = load().metadataFileLocation();
         call(Operation.DROP_TABLE, "");
 
-        registerUnderItsName(file);
+        registerAcceptingLoss(NAME.name(), file);
 
         assertThat(load().properties()).containsEntry("gc.enabled", "false");
         set(Map.of(WINDOW, "0"));
@@ -247,7 +247,7 @@ class WindowTest extends OnOneTable {
 
         Reply reply = register(NAME.name(), load().metadataFileLocation());
 
-        assertThat(TestCatalog.text(reply)).contains("only a window");
+        assertThat(TestCatalog.text(reply)).contains("only part of its table's history");
         assertThat(pages(Map.of())).isEqualTo(all.reversed());
     }
 
@@ -256,7 +256,7 @@ class WindowTest extends OnOneTable {
         set(Map.of(WINDOW, "2"));
         append(5);
         later();
-        TestCatalog.metadata(register("copy", load().metadataFileLocation()));
+        registerAcceptingLoss("copy", load().metadataFileLocation());
         List<String> files = List.copyOf(catalog.files);
 
         assertThat(send(Operation.DROP_TABLE, "copy", Map.of("purgeRequested", "true"), "")
@@ -576,6 +576,11 @@ class WindowTest extends OnOneTable {
         return call(
                 Operation.REGISTER_TABLE,
                 "{\"name\": \"%s\", \"metadata-location\": \"%s\", \"overwrite\": true}".formatted(name, file));
+    }
+
+    private void registerAcceptingLoss(String name, String file) {
+        String body = "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(name, file);
+        TestCatalog.metadata(send(Operation.REGISTER_TABLE, "", Map.of("accept-loss", "true"), body));
     }
 
     private Reply expire(List<Long> ids, Map<String, String> parameters) {

@@ -82,12 +82,21 @@ public final class Placeholders {
         return isReserved(id) || parentId == EARLIER;
     }
 
+    /** Whether a table's metadata leaves out some of its history. */
+    public static boolean areIn(JsonNode metadata) {
+        return metadata.path("snapshots").valueStream().anyMatch(Placeholders::include);
+    }
+
+    private static boolean include(JsonNode snapshot) {
+        return include(snapshot.path(ID).asLong(), snapshot.path(PARENT_ID).asLong())
+                || snapshot.path("manifest-list").asText().endsWith("/" + LIST_IN_COPY);
+    }
+
     /** Takes them, and the marker's tag, out of a table's metadata. */
     public static void removeFrom(JsonNode metadata) {
         for (String field : List.of("snapshots", "refs")) {
             for (Iterator<JsonNode> all = metadata.path(field).iterator(); all.hasNext(); ) {
-                JsonNode next = all.next();
-                if (include(next.path(ID).asLong(), next.path(PARENT_ID).asLong())) {
+                if (include(all.next())) {
                     all.remove();
                 }
             }

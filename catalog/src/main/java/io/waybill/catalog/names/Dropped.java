@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.apache.iceberg.catalog.TableIdentifier;
 
@@ -79,6 +80,25 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     /** The answer becomes a condition of the transaction. */
     static boolean isDropped(Transaction transaction, long tableId) {
         return transaction.exists(timeKey(tableId));
+    }
+
+    /** Among tables that have all been dropped, the last, unless it is to be purged. */
+    static Optional<Long> lastToGo(Rows rows, List<Long> tableIds) {
+        Optional<Long> last = Optional.empty();
+        long latestMillis = Long.MIN_VALUE;
+        for (long tableId : tableIds) {
+            byte[] row = rows.get(timeKey(tableId));
+            if (row == null) {
+                return Optional.empty();
+            }
+            Unpacker in = new Unpacker(row);
+            long atMillis = in.number();
+            if (atMillis > latestMillis) {
+                latestMillis = atMillis;
+                last = in.hasMore() && in.flag() ? Optional.empty() : Optional.of(tableId);
+            }
+        }
+        return last;
     }
 
     /** Whether a table was dropped over a day ago, so that its files may go at any moment. */

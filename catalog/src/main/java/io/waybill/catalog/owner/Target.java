@@ -14,6 +14,7 @@ import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Overlaps;
+import io.waybill.catalog.names.Predecessors;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -275,8 +276,8 @@ final class Target {
             draft.collectAfter(table ->
                     Managed.in(name.namespace(), transaction.uncheckedRows()).grace(table));
         }
-        if (creates() && namedId != null) {
-            change().requireNoLossOf(new Lineage(namedId, new Overlay(transaction.uncheckedRows(), List.of())));
+        if (change() instanceof Import file) {
+            file.takenForCurrent().ifPresent(content -> Predecessors.requireCommitsIn(content, namedId, transaction));
         }
         if (!registers()) {
             draft.attributeTo(caller.principal().name());

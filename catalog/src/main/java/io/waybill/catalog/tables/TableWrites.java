@@ -214,7 +214,8 @@ public final class TableWrites {
         TableIdentifier name = nameIn(request, body);
         String location = Refusal.ifInvalid(() -> JsonUtil.getString("metadata-location", body));
         DeletionLocks locks = new DeletionLocks(ledger);
-        Import file = Import.ofFile(location, warehouse, locks, checks.deadlineOfRequest());
+        Import file =
+                Import.ofFile(location, request.flag("accept-loss"), warehouse, locks, checks.deadlineOfRequest());
         Naming naming = flag(body, "overwrite") ? Naming.TAKE_OVER : Naming.CREATE;
         long beganMillis = ledger.now();
         try {

@@ -6,6 +6,7 @@ import io.waybill.catalog.names.Departures;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
+import io.waybill.catalog.names.Predecessors;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
@@ -126,6 +127,7 @@ final class Deleter {
             transaction.edit(RunHandover.keep(
                     ledger.rows(), tableId, table.definition().metadata().uuid()));
         }
+        Predecessors.remember(dropped, table.definition().metadata().uuid(), transaction);
         transaction.delete(Uuids.key(table.definition().metadata().uuid(), tableId));
         transaction.delete(dropped.key());
         transaction.delete(Changed.key(tableId));

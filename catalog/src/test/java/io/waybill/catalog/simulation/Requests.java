@@ -20,13 +20,16 @@ final class Requests {
         return new Caller("", client, null, new UUID(0, 0), null);
     }
 
-    /** Its sender claims to see past any window, so that expiries land there too, and leave gaps in what is shown. */
+    /**
+     * Its sender claims to see past any window, so that expiries land there too, and leave gaps in what is shown. It also
+     * accepts what a register loses, so that stale and partial files land.
+     */
     static Request of(Operation operation, String name, String body, Caller caller) {
         return new Request(
                 operation,
                 Namespace.of(World.NAMESPACE),
                 name,
-                Map.of("sees-all-history", "true"),
+                Map.of("sees-all-history", "true", "accept-loss", "" + (operation == Operation.REGISTER_TABLE)),
                 body.getBytes(UTF_8),
                 caller);
     }

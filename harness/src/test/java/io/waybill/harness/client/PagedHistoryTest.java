@@ -35,6 +35,7 @@ import org.apache.iceberg.util.JsonUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The Java client reads all kept history of a table that has a window, and fetches only the range that it reads. */
 class PagedHistoryTest extends OnACluster {
@@ -257,6 +258,33 @@ class PagedHistoryTest extends OnACluster {
                 .hasStackTraceContaining("NoSuchKey");
         assertThat(copy.newIncrementalAppendScan().fromSnapshotExclusive(OLD).planFiles())
                 .hasSize(1);
+    }
+
+    @Test
+    void aSearchByTimeInACopyForWorkersFails() {
+        Table copy = SerializableTable.copyOf(catalog.loadTable(name));
+
+        assertThatThrownBy(() -> SnapshotUtil.oldestAncestorAfter(copy, START_MILLIS + 300_500))
+                .hasMessageContaining("Cannot find snapshot older than");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The walk opens no file, and runs none of the client's code",
+            withExceptions = AssertionError.class)
+    void aListOfAncestorsInACopyForWorkersIsWhole() {
+        Table table = catalog.loadTable(name);
+
+        assertThat(SnapshotUtil.currentAncestorIds(SerializableTable.copyOf(table)))
+                .isEqualTo(SnapshotUtil.currentAncestorIds(table));
+    }
+
+    @Test
+    void aCopyForWorkersIsNotRegistered() {
+        String copy = metadataOf(catalog.loadTable(name)).metadataFileLocation();
+
+        assertThatThrownBy(() -> stock.registerTable(TableIdentifier.of(name.namespace(), "copy"), copy))
+                .hasMessageContaining("only part of its table's history");
     }
 
     @Test

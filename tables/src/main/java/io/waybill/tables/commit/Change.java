@@ -61,9 +61,6 @@ public interface Change {
         return false;
     }
 
-    /** For a change that makes a new table in another's place: refuses if that would lose history unawares. */
-    default void requireNoLossOf(Lineage replaced) {}
-
     /** Makes the change, or throws a {@link Refusal}. */
     void applyTo(Draft draft, Uploads uploads);
 

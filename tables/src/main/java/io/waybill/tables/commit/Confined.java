@@ -114,11 +114,6 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
     }
 
     @Override
-    public void requireNoLossOf(Lineage replaced) {
-        change.requireNoLossOf(replaced);
-    }
-
-    @Override
     public boolean needsFile() {
         return change.needsFile();
     }

@@ -115,6 +115,18 @@ public final class MetadataFiles {
         return files;
     }
 
+    /** Whether a file is the newest that a table has, though later versions have landed without one. */
+    public static boolean isLastBeforeAGap(Rows rows, long tableId, String file) {
+        Head head = Head.read(rows, tableId);
+        if (head == null || head.file() != null) {
+            return false;
+        }
+        List<String> files = new ArrayList<>();
+        ListKind.METADATA_LOG.scan(rows, tableId, 0, Long.MAX_VALUE, entry -> files.add(entry.field("metadata-file")));
+        files.addAll(unlogged(rows, tableId));
+        return files.contains(file) && files.stream().allMatch(other -> numberOf(other) <= numberOf(file));
+    }
+
     static void rememberUnlogged(Overlay rows, long tableId, String file) {
         rows.put(
                 RowKind.UNLOGGED

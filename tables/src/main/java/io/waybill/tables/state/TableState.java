@@ -154,6 +154,21 @@ public record TableState(
                 .toList();
     }
 
+    /** The same for a table's rows. */
+    public static List<SnapshotInfo> heads(Rows rows, long id) {
+        Lineage table = new Lineage(id, new Overlay(rows, List.of()));
+        return refsIn(rows, id).values().stream()
+                .flatMap(ref -> Stream.ofNullable(table.snapshot(ref.snapshotId())))
+                .toList();
+    }
+
+    private static Map<String, SnapshotRef> refsIn(Rows rows, long id) {
+        Map<String, SnapshotRef> refs = new TreeMap<>();
+        RowKind.REF.forEach(
+                rows, id, (name, json) -> refs.put(name.text(), SnapshotRefParser.fromJson(new String(json, UTF_8))));
+        return refs;
+    }
+
     /** The ids of the snapshots that refs point to. */
     Set<Long> namedIds() {
         return idsOf(refs);
@@ -174,11 +189,7 @@ public record TableState(
             Definition definition = known != null && known.head.definedAt() == head.definedAt()
                     ? known.definition
                     : Definition.read(rows, id);
-            Map<String, SnapshotRef> refs = new TreeMap<>();
-            RowKind.REF.forEach(
-                    rows,
-                    id,
-                    (name, json) -> refs.put(name.text(), SnapshotRefParser.fromJson(new String(json, UTF_8))));
+            Map<String, SnapshotRef> refs = refsIn(rows, id);
             Map<ListKind, HistoryList> lists = new EnumMap<>(ListKind.class);
             for (ListKind kind : ListKind.values()) {
                 HistoryList extended = extended(kind);

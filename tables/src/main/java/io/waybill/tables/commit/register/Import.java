@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Gap;
+import io.waybill.protocol.Placeholders;
 import io.waybill.protocol.TableUuids;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.DeletionLocks;
@@ -28,7 +29,6 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
-import io.waybill.tables.state.PlaceholderSnapshot;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.WindowProperties;
@@ -63,6 +63,7 @@ public final class Import implements Change {
     private final DeletionLocks locks;
     private final List<SnapshotInfo> snapshots;
     private final boolean repaired;
+    private final boolean acceptsLoss;
     private final long epoch;
     private final BooleanSupplier isOutOfTime;
     private final Once<Optional<Set<Long>>> lackingFiles = new Once<>(this::search);
@@ -70,36 +71,49 @@ public final class Import implements Change {
     private @Nullable Once<ImportedHistory> history;
 
     public Import(TableMetadata metadata, Warehouse warehouse, DeletionLocks locks) {
-        this(metadata, false, warehouse, locks, () -> false);
+        this(metadata, false, false, warehouse, locks, () -> false);
     }
 
     /** @param repaired whether the metadata differs from its file, so that the table needs a new one */
     private Import(
             TableMetadata metadata,
             boolean repaired,
+            boolean acceptsLoss,
             Warehouse warehouse,
             DeletionLocks locks,
             BooleanSupplier isOutOfTime) {
         this.isOutOfTime = isOutOfTime;
         this.metadata = metadata;
         this.repaired = repaired;
+        this.acceptsLoss = acceptsLoss;
         this.warehouse = warehouse;
         this.locks = locks;
         this.epoch = Gap.epochOf(locks.ledger());
         this.snapshots = parentsFirst(metadata);
     }
 
+    /** @param acceptsLoss whether the file may lack history or commits that its table has */
     public static Import ofFile(
-            String location, Warehouse warehouse, DeletionLocks locks, BooleanSupplier isOutOfTime) {
+            String location,
+            boolean acceptsLoss,
+            Warehouse warehouse,
+            DeletionLocks locks,
+            BooleanSupplier isOutOfTime) {
         String json = new String(MetadataFiles.text(location, warehouse.read(location)), UTF_8);
         Reservation.takeToParse(json);
         return Refusal.ifInvalid(() -> JsonUtil.parse(json, node -> {
-            boolean isWindow = WindowProperties.areIn(node);
-            if (isWindow) {
-                PlaceholderSnapshot.removeFrom(node);
+            boolean isPartial = Placeholders.areIn(node);
+            if (isPartial && !acceptsLoss) {
+                throw Refusal.badRequest(
+                        "The file holds only part of its table's history. Unregister that table, or set its"
+                                + " waybill.history.window to 0, and register the file that it then has. To go without the rest, add"
+                                + " accept-loss=true to the query");
             }
-            boolean repaired = (node instanceof ObjectNode object && repair(object)) || isWindow;
-            return new Import(TableMetadataParser.fromJson(location, node), repaired, warehouse, locks, isOutOfTime);
+            Placeholders.removeFrom(node);
+            boolean repaired =
+                    (node instanceof ObjectNode object && repair(object)) || isPartial || WindowProperties.areIn(node);
+            return new Import(
+                    TableMetadataParser.fromJson(location, node), repaired, acceptsLoss, warehouse, locks, isOutOfTime);
         }));
     }
 
@@ -174,16 +188,9 @@ public final class Import implements Change {
         }
     }
 
-    /** A file that holds only a window must not take the place of the table that has the rest. */
-    @Override
-    public void requireNoLossOf(Lineage replaced) {
-        if (WindowProperties.areIn(metadata)
-                && snapshots.stream()
-                        .map(SnapshotInfo::parentId)
-                        .anyMatch(id -> id != null && metadata.snapshot(id) == null && replaced.retains(id))) {
-            throw Refusal.badRequest("The file holds only a window of the table that it would replace, whose older"
-                    + " snapshots would be lost. Roll that table back instead, or drop it first");
-        }
+    /** The content of a file that must have its table's commits. */
+    public Optional<TableMetadata> takenForCurrent() {
+        return isOfFile() && !acceptsLoss ? Optional.of(metadata) : Optional.empty();
     }
 
     /** Adds the snapshots, and gives the guards what they and the tables with the same UUID show. */

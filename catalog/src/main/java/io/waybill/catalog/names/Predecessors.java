@@ -1,0 +1,110 @@
+package io.waybill.catalog.names;
+
+import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Head;
+import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.TableState;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that a registered file passes for, and whose commits it must therefore have. They have its UUID. One is the table
+ * whose place it takes: by an overwrite, or because that was the last to have a name. Another is a table whose newest file it
+ * is, since whoever lists a folder takes that for the table as it is now. Any other file makes a copy of an earlier version.
+ */
+public final class Predecessors {
+    /** A snapshot that a ref names. */
+    private record Tip(long id, long sequenceNumber, long timestampMillis) {
+        static List<Tip> of(Rows rows, long tableId) {
+            return TableState.heads(rows, tableId).stream()
+                    .map(it -> new Tip(it.id(), it.sequenceNumber(), it.timestampMillis()))
+                    .toList();
+        }
+
+        /**
+         * Whether a file that lacks it may be a later one, from another catalog or from after a restore's time.
+         *
+         * @param numbers the sequence numbers of the file's snapshots, which format version 1 does not have
+         */
+        boolean mayHaveExpiredFrom(TableMetadata file, Set<Long> numbers) {
+            return sequenceNumber == 0
+                    ? timestampMillis < file.lastUpdatedMillis()
+                    : sequenceNumber <= file.lastSequenceNumber() && !numbers.contains(sequenceNumber);
+        }
+    }
+
+    private Predecessors() {}
+
+    /** @param replacedId the table that has the name, if any */
+    public static void requireCommitsIn(TableMetadata file, @Nullable Long replacedId, Transaction transaction) {
+        Rows rows = transaction.uncheckedRows();
+        List<Long> copies = Uuids.tables(rows, file.uuid());
+        byte[] erased = copies.isEmpty() ? transaction.get(erasedKey(file.uuid())) : null;
+        if (erased != null) {
+            Unpacker in = new Unpacker(erased);
+            var _ = in.number();
+            List<Tip> tips = in.untilEnd(it -> new Tip(it.fixed(), it.fixed(), it.fixed()));
+            require(tips, file, "register the newest file in its folder");
+        }
+        Optional<Long> succeeded =
+                Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastToGo(rows, copies));
+        Stream<Long> listed = copies.stream()
+                .filter(id -> !Dropped.isDropped(rows, id))
+                .filter(id -> MetadataFiles.isLastBeforeAGap(rows, id, file.metadataFileLocation()));
+        for (long tableId : Stream.concat(succeeded.stream(), listed).distinct().toList()) {
+            Head head = Objects.requireNonNullElse(Head.read(rows, tableId), Head.NONE);
+            require(Tip.of(rows, tableId), file, remedy(head, Dropped.isDropped(rows, tableId)));
+            // After the check, so that a busy table's commits do not keep a refusal from being recorded.
+            transaction.require(head.isCurrent(tableId));
+        }
+    }
+
+    /** Keeps the newest commit of a table that is being erased, unless one with its UUID was dropped later. */
+    public static void remember(Dropped table, String uuid, Transaction transaction) {
+        byte[] known = transaction.get(erasedKey(uuid));
+        Optional<Tip> newest = Tip.of(transaction.uncheckedRows(), table.tableId()).stream()
+                .filter(_ -> !table.purge())
+                .max(Comparator.comparingLong(Tip::sequenceNumber).thenComparingLong(Tip::timestampMillis));
+        if (known == null ? newest.isPresent() : new Unpacker(known).number() < table.atMillis()) {
+            Packer row = new Packer().number(table.atMillis());
+            newest.ifPresent(tip -> row.fixed(tip.id).fixed(tip.sequenceNumber).fixed(tip.timestampMillis));
+            transaction.put(erasedKey(uuid), row.pack());
+        }
+    }
+
+    private static void require(List<Tip> tips, TableMetadata file, String remedy) {
+        Set<Long> numbers =
+                file.snapshots().stream().map(Snapshot::sequenceNumber).collect(Collectors.toSet());
+        for (Tip tip : tips) {
+            if (file.snapshot(tip.id) == null && !tip.mayHaveExpiredFrom(file, numbers)) {
+                throw Refusal.badRequest("""
+                        The file lacks commits that its table has had in this catalog, such as snapshot %d. To keep \
+                        them, %s. To go without them, add accept-loss=true to the query""".formatted(tip.id, remedy));
+            }
+        }
+    }
+
+    private static String remedy(Head table, boolean isDropped) {
+        if (table.file() != null && table.window() == null) {
+            return "register " + table.file();
+        }
+        return isDropped ? "undrop that table" : "register the file that a load or an unregister of that table names";
+    }
+
+    private static byte[] erasedKey(String uuid) {
+        return new Packer().tag('Y').text(uuid.toLowerCase(Locale.ROOT)).pack();
+    }
+}
