@@ -9,7 +9,8 @@ info:
     The standard endpoints that change something take the headers `Idempotency-Key` and `Waybill-Rebase`, and answer
     with `Waybill-Snapshot-Id`, `Waybill-Replayed` and the 422 described here. A reply that another node made names
     that node in `Waybill-Owner`. A standard commit, and each table's change in a transaction, may have the field
-    `waybill-checks`, which is described here as `Checks`.
+    `waybill-checks`, which is described here as `Checks`. With `accept-loss=true` in its query, a register takes a stale or
+    partial metadata file, and a drop leaves no last one.
 
     Any request can get 413 past a limit, and 429 while the node is full. On a secured cluster, any can get 403 without a
     grant. Without a valid token a read gets 401, and a change gets 419: log in, and send it again with the same key.
