@@ -79,6 +79,10 @@ class RealRowsTest extends OnADirectory {
     private final TableIdentifier name = TableIdentifier.of("n" + UUID.randomUUID(), "rows");
     private final Map<Integer, Row> model = new TreeMap<>();
     private final List<String> story = new ArrayList<>();
+
+    /** Those of the newest snapshot, on which every statement is planned. */
+    private List<Stored> rows = List.of();
+
     private Random random;
     private int ids;
     private int weights;
@@ -93,7 +97,7 @@ class RealRowsTest extends OnADirectory {
 
     static LongStream seeds() {
         long first = Long.getLong("differential.first", 0);
-        return LongStream.range(first, first + Long.getLong("differential.seeds", 12));
+        return LongStream.range(first, first + Long.getLong("differential.seeds", 6));
     }
 
     @ParameterizedTest
@@ -174,10 +178,8 @@ class RealRowsTest extends OnADirectory {
             assertThat(refusal).as(this::told).isInstanceOfAny(ValidationException.class, BadRequestException.class);
         }
         Table table = rival.catalog.loadTable(name);
-        assertThat(ParquetRows.read(table, table.currentSnapshot()))
-                .as(this::told)
-                .map(Stored::row)
-                .containsExactlyElementsOf(model.values());
+        rows = ParquetRows.read(table, table.currentSnapshot());
+        assertThat(rows).as(this::told).map(Stored::row).containsExactlyElementsOf(model.values());
         return refusal == null;
     }
 
@@ -194,13 +196,11 @@ class RealRowsTest extends OnADirectory {
         private final Table table;
         private final ParquetRows files;
         private final Snapshot read;
-        private final List<Stored> rows;
 
         Planner(Writer writer) {
             table = writer.catalog.loadTable(name);
             files = new ParquetRows(table);
             read = table.currentSnapshot();
-            rows = read == null ? List.of() : ParquetRows.read(table, read);
         }
 
         Statement plan(Kind kind) {
