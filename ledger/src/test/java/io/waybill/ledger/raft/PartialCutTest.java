@@ -23,8 +23,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Cuts that let heartbeats through. Each lasts until the test ends it. */
 class PartialCutTest {
-    private static final Function<String, PacketFilter> NO_CUT = _ -> (_, _, _) -> true;
-
     /** Which of a node's packets are lost, if they are over some size. */
     enum Lost {
         SENT,
@@ -37,7 +35,7 @@ class PartialCutTest {
     Path root;
 
     private TestCluster cluster;
-    private volatile Function<String, PacketFilter> filters = NO_CUT;
+    private volatile Function<String, PacketFilter> filters;
 
     @AfterEach
     void stop() {
@@ -118,7 +116,12 @@ class PartialCutTest {
         }
     }
 
+    private void heal() {
+        filters = _ -> (_, _, _) -> true;
+    }
+
     private void start(int voters) {
+        heal();
         cluster = new TestCluster(root, voters);
         cluster.tuning = config -> config.packetFilter(
                 (peer, outgoing, bytes) -> filters.apply(config.self().id()).passes(peer, outgoing, bytes));
@@ -147,7 +150,7 @@ class PartialCutTest {
         assertThat(others).allMatch(id -> cluster.has(id, others.getFirst()));
         await().until(() -> !cluster.node(victim).status().ready());
 
-        filters = NO_CUT;
+        heal();
         cluster.assertReplicasAgree();
         cluster.write(victim, "healed");
     }
