@@ -12,7 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import replace
 from itertools import takewhile
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
 from urllib.parse import urlsplit
 
 from pyiceberg.catalog.rest import _RETRY_ARGS, Endpoints, RestCatalog, TableResponse
@@ -23,6 +23,7 @@ from pyiceberg.manifest import DataFile
 from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.schema import Schema
 from pyiceberg.table import CommitTableResponse, CreateTableTransaction, DataScan, StagedTable, Table, Transaction
+from pyiceberg.table.locations import LocationProvider, load_location_provider
 from pyiceberg.table.metadata import TableMetadata, TableMetadataUtil
 from pyiceberg.table.refs import MAIN_BRANCH
 from pyiceberg.table.snapshots import Snapshot, SnapshotLogEntry
@@ -37,6 +38,7 @@ from waybill import append
 from waybill.branches import asserting_refs, without_idle_rollback
 from waybill.events import CursorExpiredError, Events
 from waybill.resender import Patience, Resender, rebasing, resend_through, stating
+from waybill.settings import without_class_to_load
 from waybill.transaction import STEPS, WRITER, WaybillCreateTransaction, WaybillTransaction
 from waybill.version import Version
 
@@ -112,6 +114,10 @@ class WaybillTable(Table):
             self._renew_at = (time.time() + _expiry(held)) / 2
         else:
             self.io = load_file_io({**held.properties, **config}, self._version.metadata.location)
+
+    def location_provider(self) -> LocationProvider:
+        metadata = without_class_to_load(self._known().metadata)
+        return load_location_provider(metadata.location, metadata.properties)
 
     # A loop of appends may well call these between them, and none needs the history.
 
@@ -258,11 +264,13 @@ class WaybillTable(Table):
             if branch is None or not append.suits_endpoint(base.metadata, branch):
                 super().append(df, snapshot_properties, branch)
             else:
-                self._append_files(base, append.write_files(base.metadata, self.io, df), snapshot_properties, branch)
+                files = append.write_files(without_class_to_load(base.metadata), self.io, df)
+                self._append_files(base, files, snapshot_properties, branch)
 
     def _append_files(self, base: Version, files: list[DataFile], summary: dict[str, str], branch: str) -> None:
         steps = "append" if WRITER in summary else ""
-        body = append.request(base.metadata, self.io, branch, files, {**summary, STEPS: steps} if steps else summary)
+        metadata = without_class_to_load(base.metadata)
+        body = append.request(metadata, self.io, branch, files, {**summary, STEPS: steps} if steps else summary)
         # The endpoint would start the branch again from main.
         if branch != MAIN_BRANCH:
             with suppress(NoSuchTableError):
@@ -278,6 +286,9 @@ class WaybillTable(Table):
 
 class WaybillStagedTable(WaybillTable, StagedTable):
     """What a create transaction returns, and the application may go on writing to."""
+
+
+_Table = TypeVar("_Table", bound=WaybillTable)
 
 
 class LoadedTables(NamedTuple):
@@ -298,10 +309,7 @@ class WaybillCatalog(RestCatalog):
             self._prefer(zone)
 
     def create_table_transaction(self, *arguments: Any, **options: Any) -> CreateTableTransaction:
-        table = super().create_table_transaction(*arguments, **options)._table
-        # It has no file yet, and nobody to ask for one.
-        staged = WaybillStagedTable(table.name(), table.metadata, "", table.io, self, table.config)
-        return WaybillCreateTransaction(staged)
+        return WaybillCreateTransaction(super().create_table_transaction(*arguments, **options)._table)
 
     def commit_table(
         self, table: Table, requirements: tuple[TableRequirement, ...], updates: tuple[TableUpdate, ...]
@@ -361,7 +369,7 @@ class WaybillCatalog(RestCatalog):
         table._version = version
         if self._asks_for_access():
             table.config = table._call("GET", "credentials", {404: NoSuchTableError})["config"]
-        table.io = self._load_file_io({**version.metadata.properties, **table.config}, version.metadata.location)
+        table.io = self._load_file_io(table.config, version.metadata.location)
         return table
 
     def _asks_for_access(self) -> bool:
@@ -410,8 +418,18 @@ class WaybillCatalog(RestCatalog):
         return super()._load_file_io(properties, location)
 
     def _response_to_table(self, identifier_tuple: tuple[str, ...], table_response: TableResponse) -> Table:
-        table = super()._response_to_table(identifier_tuple, table_response)
-        return WaybillTable(table.name(), table.metadata, table.metadata_location, table.io, self, table.config)
+        return self._opened(WaybillTable, identifier_tuple, table_response)
+
+    def _response_to_staged_table(
+        self, identifier_tuple: tuple[str, ...], table_response: TableResponse
+    ) -> StagedTable:
+        return self._opened(WaybillStagedTable, identifier_tuple, table_response)
+
+    def _opened(self, kind: type[_Table], name: Identifier, reply: TableResponse) -> _Table:
+        # PyIceberg would configure the FileIO by the table's properties too, and they can name any host or class.
+        io = self._load_file_io(reply.config, reply.metadata_location)
+        # A staged table has no file yet, and nobody to ask for one.
+        return kind(name, reply.metadata, reply.metadata_location or "", io, self, reply.config)
 
 
 def _order(metadata: TableMetadata) -> tuple[int, int]:

@@ -42,6 +42,7 @@ from pyiceberg.typedef import EMPTY_DICT
 from waybill.files import vet
 from waybill.filters import two_valued
 from waybill.resender import stating
+from waybill.settings import without_class_to_load
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -71,7 +72,7 @@ class WaybillTransaction(Transaction):
 
     @property
     def table_metadata(self) -> TableMetadata:
-        metadata = update_table_metadata(self._planned_on(), self._updates)
+        metadata = without_class_to_load(update_table_metadata(self._planned_on(), self._updates))
         return _read_by_current_schema(metadata) if self._in_step else metadata
 
     def _planned_on(self) -> TableMetadata:

@@ -1,6 +1,7 @@
 package io.waybill.client;
 
 import io.waybill.client.transport.Call;
+import io.waybill.protocol.ClientSettings;
 import io.waybill.protocol.Ownership;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -182,7 +183,7 @@ record Operations(
     @Override
     public LocationProvider locationProvider() {
         TableMetadata metadata = layout.get();
-        return LocationProviders.locationsFor(metadata.location(), metadata.properties());
+        return LocationProviders.locationsFor(metadata.location(), ClientSettings.removedFrom(metadata.properties()));
     }
 
     /** A transaction asks this only where its files go. */

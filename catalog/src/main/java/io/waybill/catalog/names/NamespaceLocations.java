@@ -5,6 +5,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.state.CheckedProperties;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.catalog.Namespace;
@@ -27,8 +28,14 @@ public record NamespaceLocations(Rows rows, Warehouse warehouse, Caller caller) 
         return shown;
     }
 
-    /** A confined caller may only write back what is reported. Any other location could lie in another team's table. */
+    /**
+     * A confined caller sets nothing that configures a client, and may only write back the location that is reported. Any
+     * other could lie in another team's table.
+     */
     void requireAllowed(Namespace namespace, Map<String, String> stored, Map<String, String> updates) {
+        if (caller.confined()) {
+            CheckedProperties.requireNoNewSetting(stored, updates);
+        }
         String wanted = updates.get(Homes.LOCATION);
         if (wanted != null
                 && caller.confined()

@@ -18,6 +18,7 @@ import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Alteration;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.validity.PropertyRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class Namespaces {
             throw new Refusal(Problem.UNPROCESSABLE, "Cannot both set and remove properties: " + both);
         }
         requireValid(namespace, updates);
-        Map<String, String> properties = read(transaction.get(key(namespace)), namespace);
+        Map<String, String> properties = shown(transaction.get(key(namespace)), namespace, transaction.uncheckedRows());
         locations.requireAllowed(namespace, properties, updates);
         ObjectNode reply = JsonUtil.mapper().createObjectNode();
         reply.putPOJO("updated", updates.keySet());
@@ -101,7 +102,8 @@ public final class Namespaces {
     }
 
     public static Reply load(Rows rows, Namespace namespace, NamespaceLocations locations) {
-        return Reply.json(describe(namespace, locations.addTo(namespace, read(rows.get(key(namespace)), namespace))));
+        return Reply.json(describe(
+                namespace, locations.addTo(namespace, shown(rows.get(key(namespace)), namespace, rows))));
     }
 
     public static Reply exists(Rows rows, Namespace namespace) {
@@ -159,6 +161,10 @@ public final class Namespaces {
         PropertyRules.check(Map.of(), forTables);
     }
 
+    private static Map<String, String> shown(byte @Nullable [] row, Namespace namespace, Rows rows) {
+        return read(row == null ? null : CheckedProperties.shown(row, "", rows::get), namespace);
+    }
+
     private static Map<String, String> read(byte @Nullable [] row, Namespace namespace) {
         if (row == null && namespace.isEmpty()) {
             return new TreeMap<>();
@@ -178,7 +184,7 @@ public final class Namespaces {
             throw new Refusal(
                     Problem.TOO_LARGE, "A namespace's properties may be " + (MAX_BYTES >> 20) + " MB at most");
         }
-        transaction.put(key(namespace), row);
+        transaction.put(key(namespace), CheckedProperties.marked(row));
     }
 
     private static Map<String, String> stringMap(JsonNode body, String field) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.state.CheckedProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.responses.ImmutableLoadViewResponse;
 import org.apache.iceberg.rest.responses.LoadViewResponseParser;
@@ -20,6 +22,15 @@ final class ViewRows {
     private ViewRows() {}
 
     static byte[] of(ViewMetadata view, String file) {
+        return row(CheckedProperties.marked(json(view, file)));
+    }
+
+    /** For a view from a file, whose properties anyone may have written. */
+    static byte[] unchecked(ViewMetadata view, String file) {
+        return row(json(view, file));
+    }
+
+    private static byte[] json(ViewMetadata view, String file) {
         byte[] reply = Refusal.ifInvalid(() -> LoadViewResponseParser.toJson(ImmutableLoadViewResponse.builder()
                         .metadata(view)
                         .metadataLocation(file)
@@ -28,6 +39,10 @@ final class ViewRows {
         if (reply.length > MAX_BYTES) {
             throw new Refusal(Problem.TOO_LARGE, "A view's metadata may be " + (MAX_BYTES >> 20) + " MB at most");
         }
+        return reply;
+    }
+
+    private static byte[] row(byte[] reply) {
         return new Packer().tag(Names.Kind.VIEW.ordinal()).bytes(reply).pack();
     }
 
@@ -38,13 +53,14 @@ final class ViewRows {
         return row;
     }
 
-    static byte[] reply(byte[] row) {
+    static byte[] reply(byte[] row, Rows rows) {
         Unpacker in = new Unpacker(row);
         var _ = in.tag();
-        return in.bytes();
+        return CheckedProperties.shown(in.bytes(), "/metadata/properties", rows::get);
     }
 
-    static ViewMetadata metadata(byte[] row) {
-        return LoadViewResponseParser.fromJson(new String(reply(row), UTF_8)).metadata();
+    static ViewMetadata metadata(byte[] row, Rows rows) {
+        return LoadViewResponseParser.fromJson(new String(reply(row, rows), UTF_8))
+                .metadata();
     }
 }

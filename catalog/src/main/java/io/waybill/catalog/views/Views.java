@@ -25,6 +25,7 @@ import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.MetadataFiles;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -55,7 +56,7 @@ public final class Views {
     }
 
     public static Reply load(Rows rows, TableIdentifier name) {
-        return new Reply(200, Map.of(), ViewRows.reply(ViewRows.require(rows.get(Names.key(name)), name)), false);
+        return new Reply(200, Map.of(), ViewRows.reply(ViewRows.require(rows.get(Names.key(name)), name), rows), false);
     }
 
     public static Reply exists(Rows rows, TableIdentifier name) {
@@ -80,6 +81,7 @@ public final class Views {
                                 .build(),
                         wanted.schema())
                 .build());
+        requireAllowed(request, Map.of(), view);
         String file = newFile(transaction, name, view, request, new Territory(home, Map.of()));
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
@@ -93,14 +95,15 @@ public final class Views {
         UpdateLimits.check(change.updates());
         byte[] key = Names.key(request.table());
         byte[] before = ViewRows.require(transaction.get(key), request.table());
-        ViewMetadata base = ViewRows.metadata(before);
+        ViewMetadata base = ViewRows.metadata(before, ledger.rows());
         ViewMetadata view = built(() -> {
             change.requirements().forEach(requirement -> requirement.validate(base));
             return ViewUpdates.apply(base, change.updates());
         });
         if (view.changes().isEmpty()) {
-            return new Outcome.Done(ViewRows.reply(before));
+            return new Outcome.Done(ViewRows.reply(before, ledger.rows()));
         }
+        requireAllowed(request, base.properties(), view);
         String file =
                 newFile(transaction, request.table(), view, request, new Territory(base.location(), base.properties()));
         byte[] row = ViewRows.of(view, file);
@@ -123,10 +126,10 @@ public final class Views {
         }
         warehouse.requireDirectory(view.location());
         Homes.keepForView(transaction, view.location());
-        byte[] row = ViewRows.of(view, file);
+        byte[] row = ViewRows.unchecked(view, file);
         Names.take(transaction, name, row);
         transaction.announce(Event.of(Event.Kind.REGISTER_VIEW, name, null));
-        return new Outcome.Done(ViewRows.reply(row));
+        return new Outcome.Done(ViewRows.reply(row, ledger.rows()));
     }
 
     public static Outcome rename(Transaction transaction, JsonNode body, Caller caller) {
@@ -134,7 +137,8 @@ public final class Views {
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
         byte[] row = ViewRows.require(transaction.get(Names.key(from)), from);
-        Creator.ofView(ViewRows.metadata(row).uuid()).requireIfDemanded(transaction, from, caller);
+        Creator.ofView(ViewRows.metadata(row, transaction.uncheckedRows()).uuid())
+                .requireIfDemanded(transaction, from, caller);
         Names.move(transaction, from, to, row);
         if (!from.equals(to)) {
             transaction.announce(Event.ofRename(Event.Kind.RENAME_VIEW, from, to, null));
@@ -144,12 +148,19 @@ public final class Views {
 
     public static Outcome drop(Transaction transaction, TableIdentifier name, Caller caller) {
         byte[] row = ViewRows.require(transaction.get(Names.key(name)), name);
-        Creator creator = Creator.ofView(ViewRows.metadata(row).uuid());
+        Creator creator = Creator.ofView(
+                ViewRows.metadata(row, transaction.uncheckedRows()).uuid());
         creator.requireIfDemanded(transaction, name, caller);
         creator.forget(transaction);
         transaction.delete(Names.key(name));
         transaction.announce(Event.of(Event.Kind.DROP_VIEW, name, null));
         return Outcome.done();
+    }
+
+    private static void requireAllowed(Request request, Map<String, String> before, ViewMetadata view) {
+        if (request.caller().confined()) {
+            CheckedProperties.requireNoNewSetting(before, view.properties());
+        }
     }
 
     /** Iceberg's client turns this refusal back into the exception that a local catalog would throw. */
@@ -192,6 +203,6 @@ public final class Views {
         Uploads uploads = new Uploads(warehouse);
         uploads.put(file, () -> ViewMetadataParser.toJson(view).getBytes(UTF_8));
         Parallel.await(uploads.written());
-        return new Outcome.Done(ViewRows.reply(row));
+        return new Outcome.Done(ViewRows.reply(row, ledger.rows()));
     }
 }

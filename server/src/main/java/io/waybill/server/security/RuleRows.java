@@ -12,6 +12,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.state.CheckedProperties;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -21,7 +22,7 @@ import org.apache.iceberg.util.JsonUtil;
 /** How principals, groups and grants are stored in the ledger. */
 final class RuleRows {
     /** Says that the cluster has authentication, even before it has any rule. */
-    static final byte[] SECURED = kind('s').pack();
+    static final byte[] SECURED = CheckedProperties.securedKey();
 
     /** Gets a new value with every change. */
     static final byte[] VERSION = kind('v').pack();

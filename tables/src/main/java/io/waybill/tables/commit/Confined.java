@@ -4,9 +4,11 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -56,9 +58,10 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
         }
     }
 
-    /** Refuses a definition by which a table could come to name files outside its territory. */
+    /** Refuses a definition by which a table could come to name files outside its territory, or steer its readers. */
     public static void requireAllowed(@Nullable TableMetadata before, TableMetadata after, Territory own) {
         own.requireCovers(Territory.of(after));
+        CheckedProperties.requireNoNewSetting(before == null ? Map.of() : before.properties(), after.properties());
         if (isEncrypted(after) && (before == null || !isEncrypted(before))) {
             throw new Refusal(
                     Problem.FORBIDDEN,

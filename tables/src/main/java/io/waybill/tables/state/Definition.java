@@ -27,6 +27,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
@@ -130,7 +131,12 @@ public final class Definition {
             schemas.put((int) id.fixed(), schema);
         });
         byte[] json = requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack()));
-        return new Definition(new String(json, UTF_8), schemas);
+        return of(json, schemas, rows::get);
+    }
+
+    private static Definition of(
+            byte[] row, SortedMap<Integer, StoredSchema> schemas, Function<byte[], byte @Nullable []> rows) {
+        return new Definition(new String(CheckedProperties.shown(row, "/properties", rows), UTF_8), schemas);
     }
 
     /**
@@ -167,9 +173,11 @@ public final class Definition {
         ObjectNode settings = (ObjectNode) JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
         WindowProperties.removeFrom(
                 settings, before == null ? null : before.metadata.properties().get(TableProperties.GC_ENABLED));
-        String json = settings.remove(OTHER_FIELDS).toString();
-        rows.put(RowKind.DEFINITION.of(tableId).pack(), json.getBytes(UTF_8));
-        return new Definition(json, schemas);
+        byte[] json = settings.remove(OTHER_FIELDS).toString().getBytes(UTF_8);
+        boolean isRegistered = metadata.metadataFileLocation() != null;
+        byte[] row = isRegistered ? json : CheckedProperties.marked(json);
+        rows.put(RowKind.DEFINITION.of(tableId).pack(), row);
+        return of(row, schemas, rows::get);
     }
 
     /** Metadata without snapshots, refs, logs or earlier schemas. */

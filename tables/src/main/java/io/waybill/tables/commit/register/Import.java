@@ -23,6 +23,7 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Lineage;
@@ -134,7 +135,10 @@ public final class Import implements Change {
         ImportedFiles read = files(draft);
         BrokenSnapshots broken =
                 new BrokenSnapshots(snapshots.stream(), lackingFiles.get().orElse(Set.of()), draft.nowMillis());
-        boolean differs = repaired || !broken.isEmpty();
+        boolean differs = repaired
+                || !broken.isEmpty()
+                || CheckedProperties.withholdsAnyOf(
+                        metadata.properties(), draft.lineage().rows()::get);
         if (file != null) {
             // Trino finds a table's newest metadata file by its number, so ours count on from those that it has.
             long last = Stream.concat(
