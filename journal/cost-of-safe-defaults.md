@@ -1,3 +1,26 @@
 # What the safe defaults cost
 
-The runs against 60f72f1d have yet to be made.
+Each pair of builds ran in turn, three times, on a 32-vCPU AMD EPYC machine that ran nothing else. Blobs were slow: 25 ms at the median and 150 ms at p99. Cells list the runs in order.
+
+## One hot table, 60f72f1d against 12870069
+
+`workloads/hot-defaults.json`, cut to 25 s with 5 s of warm-up, with `--defaults --processes 1 --rehearse 10`. It offers 62 commits a second, half from stock Flink sinks and half from stock Spark INSERTs.
+The second workload adds `--table-property waybill.rebase.no-merges=true`. The two ran side by side, on 16 vCPUs each.
+
+| | 60f72f1d | 12870069 |
+| --- | --- | --- |
+| **Defaults:** commits a second | 62.3; 62.4; 62.3 | 35.0; 34.7; 34.5 |
+| Of which the Spark groups' | 28.9; 28.9; 28.9 | 2.9; 3.0; 2.8 |
+| Gave up | 0; 0; 0 | 424; 419; 434 |
+| p99 of the worse Flink group, ms | 557; 584; 590 | 885; 874; 967 |
+| **With `no-merges`:** commits a second | 62.1; 62.0; 62.3 | 62.6; 62.3; 61.8 |
+| Gave up | 0; 0; 0 | 0; 0; 0 |
+| p50, ms | 336; 321; 322 | 350; 354; 348 |
+| p99, ms | 586; 556; 559 | 608; 620; 646 |
+
+No promise broke in any run.
+
+[Strict Spark INSERTs](consent-to-rebase.md) are by far the largest cost: nine in ten give up on such a table until its owner sets `no-merges` or they use Waybill's client.
+Some of their loads failed too. We take those for loads that timed out while they waited for a turn, but did not trace them.
+
+With `no-merges` the rebase is as before, so the 30 ms at the median belong to the other fixes. That is about one write to storage, which is what [marking every commit](bugs/BR43-every-disk-goes-back.md) adds.
