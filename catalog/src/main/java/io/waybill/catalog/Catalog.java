@@ -23,6 +23,7 @@ import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.loans.Lender;
+import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Listing;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.NamespaceLocations;
@@ -171,6 +172,9 @@ public final class Catalog {
             return refusal.problem() == Problem.OVERLOADED ? reply.with("Retry-After", 1) : reply;
         } catch (AccessChangedException e) {
             return Reply.error(Problem.TOKEN_REFUSED, String.valueOf(e.getMessage()));
+        } catch (LeftGrants.InTheWay e) {
+            return Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()))
+                    .with(LeftGrants.IN_THE_WAY, true);
         } catch (NoRoom noRoom) {
             // A body is parsed before its key is looked up, and a 429 would say that nothing was changed.
             Reply reply = !noRoom.isForGood() && decider.hasSeen(request.caller())

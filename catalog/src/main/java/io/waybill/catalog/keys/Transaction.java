@@ -70,6 +70,10 @@ public final class Transaction {
         return rows;
     }
 
+    public String principal() {
+        return principal;
+    }
+
     public List<Condition> conditions() {
         return List.copyOf(conditions);
     }

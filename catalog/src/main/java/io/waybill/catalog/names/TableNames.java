@@ -43,7 +43,9 @@ public final class TableNames {
         new FormerName(from, nowMillis, tableId).record(transaction);
         new Changed(tableId, to).record(transaction);
         if (!from.equals(to)) {
-            transaction.announce(Event.ofRename(Event.Kind.RENAME_TABLE, from, to, Uuids.of(transaction, tableId)));
+            String uuid = Uuids.of(transaction, tableId);
+            LeftGrants.rename(transaction, from, to, uuid, caller);
+            transaction.announce(Event.ofRename(Event.Kind.RENAME_TABLE, from, to, uuid));
         }
         return Outcome.done();
     }
@@ -52,7 +54,9 @@ public final class TableNames {
             Transaction transaction, TableIdentifier name, boolean purge, Caller caller, long nowMillis) {
         long tableId = require(transaction, name, caller);
         new Dropped(name, tableId, nowMillis, purge).record(transaction);
-        transaction.announce(Event.of(Event.Kind.DROP_TABLE, name, Uuids.of(transaction, tableId)));
+        String uuid = Uuids.of(transaction, tableId);
+        new LeftGrants(transaction, name).leave(uuid, caller);
+        transaction.announce(Event.of(Event.Kind.DROP_TABLE, name, uuid));
         return Outcome.done();
     }
 
@@ -76,6 +80,7 @@ public final class TableNames {
                                 Problem.UNPROCESSABLE,
                                 "Cannot bring back " + name + ": its file " + missing + " is gone"));
         Names.take(transaction, name, Names.tableRow(chosen.table.id()));
+        new LeftGrants(transaction, name).admit(chosen.uuid());
         chosen.drop.undo(transaction);
         Placement placement = Placement.of(chosen.table.definition().metadata());
         // It names no directory that it did not have, so its caller need not be an admin.

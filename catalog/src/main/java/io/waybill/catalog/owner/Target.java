@@ -11,6 +11,7 @@ import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
+import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Overlaps;
@@ -298,6 +299,13 @@ final class Target {
             repeats.requireNoResend(draft);
         }
         repeats.record(draft, extras);
+        if (creates() && namedId == null) {
+            new LeftGrants(transaction, name)
+                    .admit(draft.definition().metadata().uuid());
+        } else if (change.naming() == TableChange.Naming.RELEASE) {
+            new LeftGrants(transaction, name)
+                    .leave(draft.definition().metadata().uuid(), caller);
+        }
         TableState table =
                 draft.finish(change().needsFile() || requireNonNull(lane).loads.willWant(draft), uploads);
         announce(draft, transaction);

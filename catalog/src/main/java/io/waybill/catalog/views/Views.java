@@ -13,6 +13,7 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Creator;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
+import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -85,6 +86,7 @@ public final class Views {
         String file = newFile(transaction, name, view, request, new Territory(home, Map.of()));
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
+        new LeftGrants(transaction, name).admit(view.uuid());
         Creator.ofView(uuid).record(transaction, request.caller());
         transaction.announce(Event.of(Event.Kind.CREATE_VIEW, name, null));
         return written(view, file, row);
@@ -128,6 +130,7 @@ public final class Views {
         Homes.keepForView(transaction, view.location());
         byte[] row = ViewRows.unchecked(view, file);
         Names.take(transaction, name, row);
+        new LeftGrants(transaction, name).admit(view.uuid());
         transaction.announce(Event.of(Event.Kind.REGISTER_VIEW, name, null));
         return new Outcome.Done(ViewRows.reply(row, ledger.rows()));
     }
@@ -137,10 +140,11 @@ public final class Views {
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
         byte[] row = ViewRows.require(transaction.get(Names.key(from)), from);
-        Creator.ofView(ViewRows.metadata(row, transaction.uncheckedRows()).uuid())
-                .requireIfDemanded(transaction, from, caller);
+        String uuid = ViewRows.metadata(row, transaction.uncheckedRows()).uuid();
+        Creator.ofView(uuid).requireIfDemanded(transaction, from, caller);
         Names.move(transaction, from, to, row);
         if (!from.equals(to)) {
+            LeftGrants.rename(transaction, from, to, uuid, caller);
             transaction.announce(Event.ofRename(Event.Kind.RENAME_VIEW, from, to, null));
         }
         return Outcome.done();
@@ -148,10 +152,11 @@ public final class Views {
 
     public static Outcome drop(Transaction transaction, TableIdentifier name, Caller caller) {
         byte[] row = ViewRows.require(transaction.get(Names.key(name)), name);
-        Creator creator = Creator.ofView(
-                ViewRows.metadata(row, transaction.uncheckedRows()).uuid());
+        String uuid = ViewRows.metadata(row, transaction.uncheckedRows()).uuid();
+        Creator creator = Creator.ofView(uuid);
         creator.requireIfDemanded(transaction, name, caller);
         creator.forget(transaction);
+        new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.delete(Names.key(name));
         transaction.announce(Event.of(Event.Kind.DROP_VIEW, name, null));
         return Outcome.done();

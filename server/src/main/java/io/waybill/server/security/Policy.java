@@ -9,10 +9,13 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.names.LeftGrants;
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Rejection;
+import io.waybill.server.http.Threads;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,7 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each request to its principal's grants, on the node that received it. */
-record Policy(RuleBook rules, Service catalog) implements Service {
+record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Service {
     private static final int MAX_TRIES = 5;
 
     @Override
@@ -62,22 +65,38 @@ record Policy(RuleBook rules, Service catalog) implements Service {
                         }));
     }
 
-    /** The catalog hands a change back if the rules that allowed it no longer hold. Others still may. */
+    /**
+     * The catalog hands a change back if the rules that allowed it no longer hold, though others still may, or if
+     * {@link LeftGrants} are in its way.
+     */
     private CompletableFuture<Reply> change(
             Request request, List<Grant> needs, CompletableFuture<Request> checked, int triesLeft) {
         return checked.exceptionallyCompose(failure -> denied(request, needs, failure))
                 .thenCompose(catalog::handle)
                 .thenApply(reply -> triesLeft < MAX_TRIES ? afterFirstTry(reply) : reply)
                 .thenCompose(reply -> {
-                    if (reply.status() != Problem.TOKEN_REFUSED.status()) {
+                    boolean isBlocked = reply.headers().containsKey(LeftGrants.IN_THE_WAY);
+                    if (reply.status() != Problem.TOKEN_REFUSED.status() && !isBlocked) {
                         return completedFuture(reply);
                     }
                     if (triesLeft == 1) {
                         throw new UnavailableException("The principal's grants keep changing");
                     }
-                    var again = rules.current().thenApply(current -> cleared(request, needs, current));
+                    var again = (isBlocked ? withoutLeftGrants(request, needs) : rules.current())
+                            .thenApply(current -> cleared(request, needs, current));
                     return change(request, needs, again, triesLeft - 1);
                 });
+    }
+
+    private CompletableFuture<Rules> withoutLeftGrants(Request request, List<Grant> needs) {
+        Function<Rules, List<Condition.StartsWith>> basis =
+                current -> cleared(request, needs, current).caller().clearance().basis();
+        return CompletableFuture.allOf(needs.stream()
+                        .flatMap(need -> need.scope().identifier().stream())
+                        .map(name -> CompletableFuture.runAsync(
+                                () -> editor.endLeftGrants(request.caller().principal(), name, basis), Threads.VIRTUAL))
+                        .toArray(CompletableFuture[]::new))
+                .thenCompose(_ -> rules.current());
     }
 
     /** A 429 says that nothing was changed, but a copy of the first try could still land if its grant came back. */

@@ -9,6 +9,8 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.LeftGrants;
+import io.waybill.ledger.Condition;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
@@ -19,14 +21,19 @@ import io.waybill.server.security.Grant.Level;
 import io.waybill.server.security.RuleRows.Account;
 import io.waybill.server.security.RuleRows.Former;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.MetadataJson;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Changes the rules. A change applies only while its author still may make it. One that takes access away then waits
  * until no node can have an older copy, so every change holds on every node when its call returns.
  */
 record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
+    private static final Logger LOG = LoggerFactory.getLogger(RuleEditor.class);
     private static final int MAX_TRIES = 100;
 
     /** A request is checked against each of its principal's groups. */
@@ -40,6 +47,8 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         GIVES,
         /** An old copy would still hold the principal to its tables' directories, with no "no" that renews it. */
         UNCONFINES,
+        /** Takes away what a restore is right to give back, along with the table that it was for. */
+        LAPSES,
         TAKES_AWAY
     }
 
@@ -131,6 +140,10 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                             .forEach(level -> rules.revocations().countEarlier(transaction, level));
                 }
                 transaction.edit(List.of(RuleRows.put(grant)));
+                // Set on a free name, it is meant for the next table.
+                grant.scope()
+                        .identifier()
+                        .ifPresent(name -> transaction.delete(LeftGrants.keyOf(name, grant.principal())));
                 if (grant.level() == Level.ADMIN && grant.scope().equals(Scope.CATALOG)) {
                     return Effect.UNCONFINES;
                 }
@@ -147,6 +160,40 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
             transaction.delete(key);
             remember(transaction, holder);
             return takeAway(transaction, key);
+        });
+    }
+
+    /**
+     * Ends the {@link LeftGrants} that keep a principal from giving a name to another table. Their marks go last, so
+     * that no request gets the name while a node may have a copy of one.
+     *
+     * @param basis the rules that allow that change
+     */
+    void endLeftGrants(Principal author, TableIdentifier name, Function<Rules, List<Condition.StartsWith>> basis) {
+        Transaction look = new Transaction(ledger.rows());
+        basis.apply(rules.current().join()).forEach(look::require);
+        List<LeftGrants.Mark> marks = new LeftGrants(look, name).inTheWayOf(author.name());
+        if (marks.isEmpty()) {
+            return;
+        }
+        change(basis, transaction -> {
+            marks.stream().filter(mark -> mark.isStillIn(transaction)).forEach(mark -> {
+                transaction.delete(mark.grantKey());
+                if (!hasAccount(mark.holder())) {
+                    remember(transaction, Principal.named(mark.holder()));
+                }
+            });
+            return Effect.LAPSES;
+        });
+        LOG.info(
+                "Ended the grants that were left on {}, of {}",
+                MetadataJson.quote(name.toString()),
+                marks.stream().map(mark -> MetadataJson.quote(mark.holder())).toList());
+        change(basis, transaction -> {
+            marks.stream()
+                    .filter(mark -> mark.isStillIn(transaction) && !transaction.exists(mark.grantKey()))
+                    .forEach(mark -> transaction.delete(mark.key()));
+            return Effect.GIVES;
         });
     }
 
@@ -196,13 +243,17 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         }
     }
 
+    private void change(Principal author, Scope scope, Function<Transaction, Effect> edit) {
+        change(current -> current.require(author, Level.ADMIN, scope), edit);
+    }
+
     /**
      * What gives access depends on the last revocation, so that a delayed copy cannot undo a later one. A revocation
      * depends on nothing that its target can keep changing. The key makes each change apply once.
      */
-    private void change(Principal author, Scope scope, Function<Transaction, Effect> edit) {
+    private void change(Function<Rules, List<Condition.StartsWith>> allowance, Function<Transaction, Effect> edit) {
         for (int tries = 0; tries < MAX_TRIES; tries++) {
-            var basis = rules.current().join().require(author, Level.ADMIN, scope);
+            var basis = allowance.apply(rules.current().join());
             Ticket ticket = new Ticket(Keys.mint(ledger.now(), Platform.system().random()), 0, basis);
             Transaction transaction = ticket.begin(ledger.rows());
             Effect effect = edit.apply(transaction);

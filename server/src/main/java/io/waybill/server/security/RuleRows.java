@@ -6,6 +6,7 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
+import io.waybill.catalog.names.GrantKeys;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
@@ -25,7 +26,7 @@ final class RuleRows {
     static final byte[] SECURED = CheckedProperties.securedKey();
 
     /** Gets a new value with every change. */
-    static final byte[] VERSION = kind('v').pack();
+    static final byte[] VERSION = GrantKeys.version();
 
     /** Gets a new value whenever access is taken away. */
     static final byte[] LAST_REVOCATION = kind('r').pack();
@@ -137,9 +138,8 @@ final class RuleRows {
     }
 
     static byte[] key(Grant grant) {
-        Packer key = kind('g').text(grant.principal()).text(grant.scope().table());
-        grant.scope().namespace().forEach(key::text);
-        return key.pack();
+        return GrantKeys.of(
+                grant.principal(), grant.scope().namespace(), grant.scope().table());
     }
 
     static Edit put(Grant grant) {
@@ -147,7 +147,7 @@ final class RuleRows {
     }
 
     static Packer grantsOf(String principal) {
-        return kind('g').text(principal);
+        return GrantKeys.heldBy(principal);
     }
 
     static Edit deleteGrantsOf(String principal) {

@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
+import java.util.Optional;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * The whole catalog, a namespace with all that is below it, or one table or view.
@@ -34,6 +37,13 @@ record Scope(List<String> namespace, String table) {
                 "A name must be 1 to %s bytes of Unicode text",
                 MAX_NAME_LENGTH);
         return name;
+    }
+
+    /** Empty unless it is one table or view, of a name that Iceberg can hold. */
+    Optional<TableIdentifier> identifier() {
+        return table.isEmpty() || namespace.stream().anyMatch(level -> level.contains("\0"))
+                ? Optional.empty()
+                : Optional.of(TableIdentifier.of(Namespace.of(namespace.toArray(String[]::new)), table));
     }
 
     @Override

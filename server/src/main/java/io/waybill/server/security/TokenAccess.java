@@ -74,7 +74,7 @@ public final class TokenAccess implements AccessControl {
 
     @Override
     public Service atEntry(Service catalog) {
-        return new Policy(rules, new KeySearch(ledger, rules, catalog));
+        return new Policy(rules, new RuleEditor(ledger, rules), new KeySearch(ledger, rules, catalog));
     }
 
     /** A node without the secret may forward requests before it has learnt that the cluster has one. */

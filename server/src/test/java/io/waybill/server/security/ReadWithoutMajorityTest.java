@@ -29,7 +29,8 @@ class ReadWithoutMajorityTest {
                 (_, method, arguments) -> cutOff && method.getName().equals("sync")
                         ? new CompletableFuture<Void>()
                         : method.invoke(rows, arguments));
-        Policy policy = new Policy(new RuleBook(ledger, new MemoryMarks()), _ -> {
+        RuleBook rules = new RuleBook(ledger, new MemoryMarks());
+        Policy policy = new Policy(rules, new RuleEditor(ledger, rules), _ -> {
             cutOff = true;
             return CompletableFuture.supplyAsync(
                     () -> Reply.error(Problem.UNAVAILABLE, "No majority"),

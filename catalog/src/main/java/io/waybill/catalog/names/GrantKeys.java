@@ -1,0 +1,53 @@
+package io.waybill.catalog.names;
+
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.catalog.TableIdentifier;
+
+/** Where grants are in the ledger. What they say is the server's business. */
+public final class GrantKeys {
+    private GrantKeys() {}
+
+    /** The row that gets a new value with every change of access. */
+    public static byte[] version() {
+        return new Packer().tag('A').tag('v').pack();
+    }
+
+    public static Packer heldBy(String holder) {
+        return all().text(holder);
+    }
+
+    /** @param table empty for a namespace's grant */
+    public static byte[] of(String holder, List<String> namespace, String table) {
+        Packer key = heldBy(holder).text(table);
+        namespace.forEach(key::text);
+        return key.pack();
+    }
+
+    static byte[] of(String holder, TableIdentifier name) {
+        return of(holder, List.of(name.namespace().levels()), name.name());
+    }
+
+    /** Every principal and group that has a grant, at one seek for each. */
+    static List<String> holders(Rows rows) {
+        List<String> holders = new ArrayList<>();
+        int known;
+        do {
+            known = holders.size();
+            rows.scan(known == 0 ? all().pack() : heldBy(holders.getLast()).packEnd(), all().packEnd(), (key, _) -> {
+                Unpacker in = new Unpacker(key);
+                var _ = in.raw(all().pack().length);
+                holders.add(in.text());
+                return false;
+            });
+        } while (holders.size() > known);
+        return holders;
+    }
+
+    private static Packer all() {
+        return new Packer().tag('A').tag('g');
+    }
+}
