@@ -1,6 +1,6 @@
 # Grants stay with a name, and a restore brings revoked ones back
 
-- **Found by** a model, reading the manual. The first is open, and `StaleGrantsTest` shows it, expected to fail.
+- **Found by** a model, reading the manual. The first was fixed later, as [BR61](BR61-grants-open-next-table.md).
 
 ## A rename
 
