@@ -10,7 +10,7 @@ The tester who found the bugs, a model, proposed the marks. Only the chosen opti
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
-| When does a takeover search again and refuse keys? | If the other clusters' progress marks differ from a hash that was taken when this log began. Those move under every release | At every takeover: the runbook's own would search every table twice under load, forget each `table accept`, and refuse sound keys. By deletion marks: earlier releases leave none, and they say nothing of keys |
+| When does a takeover search again and refuse keys? | With `--halt-running`, or if the other clusters' progress marks differ from a hash that was taken when this log began. Those move under every release | At every takeover: the runbook's own would search every table twice under load, forget each `table accept`, and refuse sound keys. By deletion marks: earlier releases leave none, and they say nothing of keys |
 | How is the bound on keys raised? | By a row that every keyed command has as a condition. A key under the bound is sent with a condition that cannot hold, so it still finds its own record | A command that changes `Position`: a node of 60f72f1d would not apply it alike. A check before proposing: a node that lags would miss the bound |
 | When is it raised? | Before the notice and again after the wait | Only after the wait, as proposed: clients resend as soon as the old nodes halt, 30 s earlier |
 | When does a replaced cluster learn that it is back? | Before it serves, from `successors/` | At its takeover, as proposed: it serves before that, and the operator has deleted the only notice |
@@ -23,6 +23,7 @@ The tester who found the bugs, a model, proposed the marks. Only the chosen opti
 
 - Holds were first copied to the warehouse by a scan of their rows every 2 s. In `DamageTest` that scan met the damaged block before the save did. A save now writes its own hold, and the janitor, which reads those rows anyway, copies the rest.
 - A returning cluster first slept, and then took the ledger's time for the bound. Just after a start that time can lag, and a key that was one second ahead was applied again. The margin is now added to the time.
+- The hash first covered only the background marks. Those lag, so a takeover could miss that the old cluster had run on: 2 of 45 seeds of `RandomSuccessionsTest` gave a key a second outcome. It now covers the marks that commits wait for too. A cluster that vouches leaves none, so up to 3 s of its commits can go unseen if it stops just as the new one begins.
 - Refusing a time before a restored log's first entry seemed to close BR58. A time at which an undone successor served has the same answer, and is now refused too.
 
 ## What is left

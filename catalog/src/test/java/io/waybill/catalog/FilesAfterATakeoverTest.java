@@ -29,7 +29,7 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
             warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
         }
 
-        drill.start().takeOver(true);
+        drill.start().takeOver(!oldClusterLeavesNoMarks);
 
         assertLacksAFile(drill.load());
     }

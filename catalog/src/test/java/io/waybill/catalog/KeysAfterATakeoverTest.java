@@ -1,6 +1,8 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.catalog.SharedWarehouse.LONG;
+import static io.waybill.catalog.SharedWarehouse.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.SharedWarehouse.Cluster;
@@ -37,6 +39,20 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         assertThat(TestCatalog.json(next.send(own)).path("snapshot-id").asText())
                 .isEqualTo(outcome);
         landOn(next);
+    }
+
+    @Test
+    void aClusterWhoseBackgroundMarksStoodStillHasRunOnAllTheSame() {
+        Cluster old = warehouse.found(LONG);
+        await().until(() -> !warehouse.marks.list(old.id).isEmpty());
+        warehouse.marks.beforeWrite = name -> checkState(!name.startsWith(old.id));
+        Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
+        List<Request> lost = landOn(old);
+        old.stop();
+
+        next.takeOver(false);
+
+        assertThat(lost).map(request -> next.send(request).status()).containsOnly(422);
     }
 
     @Test

@@ -1,10 +1,8 @@
 package io.waybill.ledger.raft;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -41,7 +39,7 @@ final class Succession {
     /** How far past its notice the keys can be dated that a replaced cluster decides, unless they are early keys. */
     private static final long LAST_KEYS_MILLIS =
             TakeoverFence.CHANGES_LAST.plus(EarlyKeys.TOLERANCE).toMillis();
-    /** A hash of the other clusters' marks as of the gap's end. Those move while a cluster of any release runs. */
+    /** A hash of the other clusters' marks as of the gap's end. */
     private static final byte[] OTHERS_MARKS = Gap.prefix().tag('m').pack();
 
     final DeletionMarks deletions;
@@ -96,9 +94,10 @@ final class Succession {
             fence.requireOthersStopped();
         }
         var _ = inheritance(); // A mark that cannot be read should refuse the takeover before that halts anyone.
-        if (hashOfOthersMarks() != number(OTHERS_MARKS)) {
+        boolean halting = replacing && haltRunning;
+        if (halting || hashOfOthersMarks() != number(OTHERS_MARKS)) {
             // Their clients resend here as soon as they halt, which is long before the takeover ends.
-            long until = replacing && haltRunning ? currentMillis(ledger) + LAST_KEYS_MILLIS : began;
+            long until = halting ? currentMillis(ledger) + LAST_KEYS_MILLIS : began;
             widenGap(ledger, gap -> gap.losingKeysUntil(until), List.of());
         }
         long fencedFrom = currentMillis(ledger);
@@ -108,7 +107,7 @@ final class Succession {
         long marks = hashOfOthersMarks();
         List<Edit> edits = inheritance();
         edits.addAll(Takeover.of(ledger).edits());
-        if (marks == number(OTHERS_MARKS)) {
+        if (!halting && marks == number(OTHERS_MARKS)) {
             RaftLedger.await(ledger.propose(new Command(null, List.of(), edits)));
             return;
         }
@@ -212,16 +211,8 @@ final class Succession {
                 .toList();
     }
 
-    /** 0 if there are none. */
     private long hashOfOthersMarks() {
-        return fence.readOthersMarks().entries().stream()
-                .mapToLong(mark -> Hashing.murmur3_128()
-                        .newHasher()
-                        .putString(mark.getKey(), UTF_8)
-                        .putBytes(mark.getValue().duplicate())
-                        .hash()
-                        .asLong())
-                .sum();
+        return fromStorage(fence::hashOfOthersMarks);
     }
 
     /** By a new entry, since the last one may be from before a downtime. The rows are current afterwards. */

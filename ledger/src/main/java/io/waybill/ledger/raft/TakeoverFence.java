@@ -12,10 +12,13 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.graph.Traverser;
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.archive.Restore;
 import io.waybill.ledger.raft.engine.Engine;
+import io.waybill.ledger.raft.engine.LogIds;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import io.waybill.ledger.raft.guard.MarkListing;
 import io.waybill.ledger.raft.guard.Marks;
@@ -133,6 +136,28 @@ final class TakeoverFence implements Restore.Clusters {
                 moved.keySet().stream().map(Marks::ownerOf).distinct().toList());
     }
 
+    /** A number that changes whenever another cluster of any release runs, and is 0 if none ever has. */
+    long hashOfOthersMarks() {
+        Multimap<String, ByteBuffer> marks = readOthersMarks();
+        for (String owner :
+                marks.keySet().stream().map(Marks::ownerOf).distinct().toList()) {
+            for (MarkStore location : storage.locations()) {
+                marks.put(
+                        owner,
+                        ByteBuffer.wrap(LogIds.write(MarkListing.commitMarkIn(location, owner), new Packer())
+                                .pack()));
+            }
+        }
+        return marks.entries().stream()
+                .mapToLong(mark -> Hashing.murmur3_128()
+                        .newHasher()
+                        .putString(mark.getKey(), UTF_8)
+                        .putBytes(mark.getValue().duplicate())
+                        .hash()
+                        .asLong())
+                .sum();
+    }
+
     /** @param replacing whether the clusters that have left marks in the warehouse are to halt */
     void shutOthersOut(boolean replacing) {
         synchronized (asking) {
@@ -240,7 +265,7 @@ final class TakeoverFence implements Restore.Clusters {
         return MarkListing.backgroundMarksIn(location).stream().filter(name -> !name.startsWith(own));
     }
 
-    Multimap<String, ByteBuffer> readOthersMarks() {
+    private Multimap<String, ByteBuffer> readOthersMarks() {
         Multimap<String, ByteBuffer> marks = LinkedHashMultimap.create();
         try {
             for (MarkStore location : storage.locations()) {
