@@ -2,7 +2,7 @@ package io.waybill.catalog.simulation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.tables.state.PlaceholderSnapshot;
+import io.waybill.protocol.Placeholders;
 import io.waybill.tables.state.WindowProperties;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
@@ -42,7 +42,7 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
         JsonNode json = shown;
         if (WindowProperties.areIn(shown)) {
             json = shown.deepCopy();
-            PlaceholderSnapshot.removeFrom(json);
+            Placeholders.removeFrom(json);
         }
         try {
             return new Version(name, id, json, TableMetadataParser.fromJson(file, json));

@@ -31,11 +31,6 @@ public final class PlaceholderSnapshot {
 
     private PlaceholderSnapshot() {}
 
-    /** Takes it and its tag out of a table's metadata. */
-    public static void removeFrom(JsonNode metadata) {
-        Placeholders.removeFrom(metadata);
-    }
-
     static void requireOtherId(long snapshotId) {
         if (Placeholders.isReserved(snapshotId)) {
             throw Refusal.badRequest("The snapshot id " + snapshotId + " is reserved");

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.tables.state.PlaceholderSnapshot;
+import io.waybill.protocol.Placeholders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -92,7 +92,7 @@ record TableReply(Body body, String metadataLocation, long lastSequence) {
                     table.set(field, JsonUtil.mapper().readTree(json));
                 }
             }
-            PlaceholderSnapshot.removeFrom(table);
+            Placeholders.removeFrom(table);
             return table;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
