@@ -6,5 +6,6 @@
 - **Fix:** a preamble gives each frame's length under a checksum of its own, and a difference closes the connection. It has the form of a probe, so earlier releases pass over it and the format stays 4.
   The commit then landed in 0.4 s.
 - **Rejected:** closing a connection on which a proposal has timed out. That would also cut off large entries on a slow link, again and again.
-- **Test:** `FrameTest.noFlippedBitLeavesTheReceiverWaiting`, which failed first.
-- **Cost:** 21 bytes a frame. The CPU was not measured. Frames to and from an earlier release are not protected.
+- **A wrong guess:** the first preamble had no body. An earlier release's receipts repeat its head, and were taken for preambles, so an upgraded node kept closing its connections to the others. `StoreFiveUpgradeTest` showed that.
+- **Tests:** `FrameTest.noFlippedBitLeavesTheReceiverWaiting` and `anEarlierReleasesReceiptIsNotTakenForAPreamble`, which both failed first.
+- **Cost:** 22 bytes a frame. The CPU was not measured. Frames to and from an earlier release are not protected.

@@ -34,8 +34,11 @@ public record Frame(int code, long call, long cluster, String from, String to, b
 
     private static final int FORMAT = 4;
     private static final int MAX_BYTES = 1 << 30;
-    private static final int PREAMBLE_BYTES = 21;
-    private static final byte[] EMPTY = {};
+    private static final int PREAMBLE_BYTES = 22;
+
+    /** An earlier release's receipts repeat the head of the first preamble, and differ from one only in having no body. */
+    private static final byte[] PREAMBLE_BODY = {0};
+
     private static final String DAMAGED = "A message was damaged on its way";
 
     Frame reply(int outcome, byte[] answer) {
@@ -72,7 +75,7 @@ public record Frame(int code, long call, long cluster, String from, String to, b
             byte[] head = frame.head();
             int length = head.length + frame.body.length + Integer.BYTES;
             out.ensureWritable(PREAMBLE_BYTES + Integer.BYTES + length);
-            write(new Frame(PROBE, NO_REPLY, length, "", "", EMPTY).head(), EMPTY, out);
+            write(new Frame(PROBE, NO_REPLY, length, "", "", PREAMBLE_BODY).head(), PREAMBLE_BODY, out);
             write(head, frame.body, out);
         }
 

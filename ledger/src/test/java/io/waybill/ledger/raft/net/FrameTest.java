@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class FrameTest {
@@ -40,11 +41,32 @@ class FrameTest {
 
     @Test
     void aFrameOfAnEarlierReleaseNeedsNoPreamble() {
-        byte[] whole = encoded();
         EmbeddedChannel receiver = channel();
-        receiver.writeInbound(Unpooled.wrappedBuffer(Arrays.copyOfRange(whole, whole.length - 28, whole.length)));
+        receiver.writeInbound(withoutPreamble());
 
         assertThat(receiver.<Frame>readInbound().body()).isEqualTo(BODY);
+    }
+
+    /** It takes the first preamble for a probe, and makes its receipts from that one's head. */
+    @Test
+    void anEarlierReleasesReceiptIsNotTakenForAPreamble() {
+        for (int length = 0; length < 1000; length++) {
+            ByteBuf head = Unpooled.copiedBuffer(encoded(), Integer.BYTES, 13).setLong(3, length);
+            CRC32C checksum = new CRC32C();
+            checksum.update(head.nioBuffer());
+            ByteBuf receipt = Unpooled.buffer().writeInt(17).writeBytes(head).writeInt((int) checksum.getValue());
+            EmbeddedChannel receiver = channel();
+
+            receiver.writeInbound(receipt.writeBytes(withoutPreamble()));
+
+            assertThat(receiver.<Frame>readInbound().body()).isEmpty();
+            assertThat(receiver.<Frame>readInbound().body()).isEqualTo(BODY);
+        }
+    }
+
+    private static ByteBuf withoutPreamble() {
+        byte[] whole = encoded();
+        return Unpooled.wrappedBuffer(Arrays.copyOfRange(whole, whole.length - 28, whole.length));
     }
 
     private static byte[] encoded() {
