@@ -2,12 +2,12 @@ package io.waybill.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.protocol.FileNames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
@@ -35,14 +35,16 @@ import org.slf4j.LoggerFactory;
 final class ExpiredFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ExpiredFiles.class);
 
-    private final Set<String> proposed = ConcurrentHashMap.newKeySet();
+    /** By identity, since the table may reach a file under another name than Iceberg proposes. */
+    private final Map<String, String> proposed = new ConcurrentHashMap<>();
+
     private @Nullable Consumer<String> deleteFunction;
     private @Nullable ExecutorService deleteExecutor;
 
     /** The same expiry, which deletes nothing. */
     @SuppressWarnings("unchecked")
     ExpireSnapshots takeOver(ExpireSnapshots expiry) {
-        expiry.deleteWith(proposed::add);
+        expiry.deleteWith(file -> proposed.put(FileNames.identity(file), file));
         return Intercepted.of(ExpireSnapshots.class, expiry, (method, arguments, proceed) -> {
             switch (method) {
                 case "deleteWith" -> deleteFunction = (Consumer<String>) arguments[0];
@@ -68,27 +70,31 @@ final class ExpiredFiles {
     }
 
     private void spareReachable(TableMetadata table, FileIO io) {
-        table.statisticsFiles().forEach(file -> proposed.remove(file.path()));
-        table.partitionStatisticsFiles().forEach(file -> proposed.remove(file.path()));
+        table.statisticsFiles().forEach(file -> spare(file.path()));
+        table.partitionStatisticsFiles().forEach(file -> spare(file.path()));
         Map<String, ManifestFile> manifests = new ConcurrentHashMap<>();
         forEach(table.snapshots(), snapshot -> {
             if (snapshot.manifestListLocation() != null) {
-                proposed.remove(snapshot.manifestListLocation());
+                spare(snapshot.manifestListLocation());
             }
             manifestsOf(snapshot, io).forEach(manifest -> manifests.putIfAbsent(manifest.path(), manifest));
         });
-        proposed.removeIf(manifests::containsKey);
+        manifests.keySet().forEach(this::spare);
         forEach(new ArrayList<>(manifests.values()), manifest -> {
             try (ManifestReader<?> live = manifest.content() == ManifestContent.DATA
                     ? ManifestFiles.read(manifest, io, table.specsById())
                     : ManifestFiles.readDeleteManifest(manifest, io, table.specsById())) {
                 for (ContentFile<?> file : live.select(List.of("file_path"))) {
-                    proposed.remove(file.location());
+                    spare(file.location());
                 }
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
+    }
+
+    private void spare(String file) {
+        proposed.remove(FileNames.identity(file));
     }
 
     /** From a copy, since a snapshot keeps its list in memory. */
@@ -98,12 +104,12 @@ final class ExpiredFiles {
 
     private void deleteRest(FileIO io) {
         if (deleteFunction == null && io instanceof SupportsBulkOperations bulk) {
-            bulk.deleteFiles(proposed);
+            bulk.deleteFiles(proposed.values());
             return;
         }
         Consumer<String> delete = requireNonNullElse(deleteFunction, io::deleteFile);
         // An application's function is called from one thread, unless it has given an executor.
-        Tasks.foreach(proposed)
+        Tasks.foreach(proposed.values())
                 .executeWith(deleteExecutor)
                 .suppressFailureWhenFinished()
                 .onFailure((file, e) -> LOG.warn("Cannot delete {}", file, e))

@@ -14,6 +14,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.DeletionLocks;
+import io.waybill.tables.cleanup.SecondNames;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.runs.Extras;
 import io.waybill.tables.commit.runs.Repeats;
@@ -58,6 +59,7 @@ final class Attempt {
     private final Ledger ledger;
     private final InFlightCommits inFlight;
     private final Censuses censuses;
+    private final SecondNames secondNames;
     private final Platform platform;
     private final Transaction transaction;
     private final List<Long> extras;
@@ -82,6 +84,7 @@ final class Attempt {
             Lanes lanes,
             InFlightCommits inFlight,
             Censuses censuses,
+            SecondNames secondNames,
             Platform platform,
             Function<Transaction, Step> newStep) {
         this.commit = commit;
@@ -89,6 +92,7 @@ final class Attempt {
         this.ledger = ledger;
         this.inFlight = inFlight;
         this.censuses = censuses;
+        this.secondNames = secondNames;
         this.platform = platform;
         this.transaction = commit.ticket().begin(ledger.rows());
         this.targets = commit.changes().stream()
@@ -253,6 +257,8 @@ final class Attempt {
             }
             Overlaps overlaps = new Overlaps(transaction, !commit.caller().confined());
             targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()), overlaps)));
+            tips.forEach(
+                    (lane, tip) -> transaction.edit(secondNames.admit(tip.table(), requireNonNull(drafts.get(lane)))));
             if (inFlight.isForfeited(commit)) {
                 throw Refusal.cannotTell(
                         "Another request with some of the same files has just been refused, and its sender may delete them");

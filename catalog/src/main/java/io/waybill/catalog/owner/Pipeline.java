@@ -22,6 +22,7 @@ import io.waybill.ledger.Verdict;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.cleanup.SecondNames;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.files.FileCheck;
@@ -59,6 +60,7 @@ public final class Pipeline {
 
     private final Ledger ledger;
     private final Warehouse warehouse;
+    private final SecondNames secondNames;
     private final Turns turns;
     private final Borrower borrower;
     private final Platform platform;
@@ -73,6 +75,7 @@ public final class Pipeline {
             Ledger ledger, Manifests manifests, Turns turns, Borrower borrower, Platform platform, long cacheBytes) {
         this.ledger = ledger;
         this.warehouse = manifests.warehouse();
+        this.secondNames = new SecondNames(warehouse);
         this.turns = turns;
         this.borrower = borrower;
         this.platform = platform;
@@ -137,8 +140,8 @@ public final class Pipeline {
                 borrower.borrow(names, TIME_FOR_TRANSACTION);
             }
             stages.end(Stage.QUEUE);
-            Attempt attempt =
-                    new Attempt(commit, beganMillis, ledger, lanes, inFlight, censuses, platform, this::newStep);
+            Attempt attempt = new Attempt(
+                    commit, beganMillis, ledger, lanes, inFlight, censuses, secondNames, platform, this::newStep);
             if (!attempt.hasDistinctTables()) {
                 return null;
             }

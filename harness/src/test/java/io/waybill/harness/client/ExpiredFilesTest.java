@@ -5,12 +5,16 @@ import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.Lake;
+import io.waybill.catalog.Prepared;
+import io.waybill.protocol.FileNames;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +90,27 @@ class ExpiredFilesTest extends OnACluster {
         transaction.commitTransaction();
 
         assertThat(deleted.contains(list)).isEqualTo(!replaces);
+    }
+
+    /** The catalog refuses a second name, so the table comes from elsewhere. */
+    @Test
+    void aFileStaysThatIsLiveUnderAnotherName() {
+        DataFile file = file(observed);
+        DataFile respelled = DataFiles.builder(observed.spec())
+                .copy(file)
+                .withPath(FileNames.spellings(file.location()).toList().getLast())
+                .build();
+        Prepared elsewhere = Prepared.append(observed, file)
+                .then(table -> table.newDelete().deleteFile(file).commit())
+                .then(table -> table.newAppend().appendFile(respelled).commit());
+        String metadata = observed.location() + "/metadata/elsewhere.metadata.json";
+        TableMetadataParser.write(elsewhere.current(), observed.io().newOutputFile(metadata));
+        client().dropTable(name, false);
+        client().registerTable(name, metadata);
+
+        client().table(name).expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        assertHolds(client().table(name), List.of(respelled));
     }
 
     private DeleteFile vector(String puffin, long offset, DataFile of) {

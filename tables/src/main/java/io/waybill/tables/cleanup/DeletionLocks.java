@@ -274,11 +274,14 @@ public record DeletionLocks(Ledger ledger) {
         return ledger.now();
     }
 
-    /** A commit names a deletion vector by its file and its offset there. */
     static long hash(String path) {
-        String file = path.contains("#") ? VECTOR_OFFSET.matcher(path).replaceFirst("") : path;
         return Hashing.murmur3_128()
-                .hashString(Locations.canonical(file), UTF_8)
+                .hashString(Locations.canonical(fileOf(path)), UTF_8)
                 .asLong();
+    }
+
+    /** A commit names a deletion vector by its file and its offset there. */
+    static String fileOf(String path) {
+        return path.contains("#") ? VECTOR_OFFSET.matcher(path).replaceFirst("") : path;
     }
 }

@@ -7,6 +7,7 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
+import io.waybill.protocol.FileNames;
 import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.cleanup.Differences.Link;
 import io.waybill.tables.files.Locations;
@@ -57,6 +58,10 @@ public final class Look {
     private final Differences kept;
     private final Roots roots;
     private final Map<Long, Candidate> candidates = new ConcurrentHashMap<>();
+
+    /** The candidates' hashes by those of their twins, which MinIO takes for the same files. Stored hashes tell the two apart. */
+    private final Map<Long, Long> twins = new ConcurrentHashMap<>();
+
     private final List<Uncollected> taken = new ArrayList<>();
     private final long dueThrough;
     private final boolean isWhole;
@@ -264,7 +269,7 @@ public final class Look {
             if (remembered == null) {
                 unknown.add(link);
             } else {
-                remembered.forEach(candidates::remove);
+                remembered.forEach(this::strike);
             }
         }
         kept.batches(unknown).forEach(this::strikeAndRemember);
@@ -274,7 +279,7 @@ public final class Look {
         SetMultimap<Link, Long> found = HashMultimap.create();
         kept.read(batch, (link, _, file) -> {
             long hash = DeletionLocks.hash(file);
-            candidates.remove(hash);
+            strike(hash);
             if (link.heir() != null) {
                 synchronized (found) {
                     if (found.get(link).size() <= MAX_REMEMBERED_FILES) {
@@ -303,9 +308,15 @@ public final class Look {
 
     private void add(Level level, String file) {
         candidates.putIfAbsent(DeletionLocks.hash(file), new Candidate(level, file));
+        twins.put(DeletionLocks.hash(FileNames.twin(file)), DeletionLocks.hash(file));
     }
 
     private void strike(String file) {
-        candidates.remove(DeletionLocks.hash(file));
+        strike(DeletionLocks.hash(file));
+    }
+
+    private void strike(long hash) {
+        candidates.remove(hash);
+        candidates.remove(twins.getOrDefault(hash, hash));
     }
 }

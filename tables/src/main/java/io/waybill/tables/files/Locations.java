@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import io.waybill.protocol.FileNames;
 import java.util.regex.Pattern;
 
 /** Compares locations whatever way a client spells them. */
@@ -12,7 +13,6 @@ public final class Locations {
     private static final Pattern DOT_SEGMENT = Pattern.compile("(?i)[/\\\\](\\.|%2e){1,2}([/\\\\?#]|$)");
 
     private static final CharMatcher DROPPED_FROM_URLS = CharMatcher.anyOf("\t\n\r");
-    private static final Pattern INNER_SLASHES = Pattern.compile("(?<=[^/])//+");
 
     private Locations() {}
 
@@ -42,23 +42,13 @@ public final class Locations {
                                 .allMatch(name -> name.getBytes(UTF_8).length <= 255));
     }
 
+    /** See {@link FileNames#canonical}. */
     public static String canonical(String location) {
-        if (location.startsWith("s3a://") || location.startsWith("s3n://")) {
-            return "s3" + location.substring(3);
-        }
-        if (location.startsWith("file:")) {
-            return withSingleSlashes(location.substring(location.startsWith("file:///") ? 7 : 5));
-        }
-        return location.startsWith("/") ? withSingleSlashes(location) : location;
+        return FileNames.canonical(location);
     }
 
     /** The directory that a file is in, with its closing slash. */
     public static String directoryOf(String file) {
         return file.substring(0, file.lastIndexOf('/') + 1);
-    }
-
-    /** A file system takes several slashes for one, as S3 does not. Two at the start come before a host's name. */
-    private static String withSingleSlashes(String path) {
-        return path.contains("//") ? INNER_SLASHES.matcher(path).replaceAll("/") : path;
     }
 }

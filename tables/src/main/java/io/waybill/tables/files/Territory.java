@@ -1,5 +1,6 @@
 package io.waybill.tables.files;
 
+import io.waybill.protocol.FileNames;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import java.util.List;
@@ -33,6 +34,41 @@ public final class Territory {
 
     public boolean contains(String location) {
         return directories.stream().anyMatch(directory -> Locations.isUnder(directory, location));
+    }
+
+    /**
+     * Whether a path is spelled as writers spell it who start from these directories: from the first that holds it, or else
+     * with the location's scheme. A file has only one such name.
+     */
+    public boolean isUsualSpelling(String path) {
+        return path.equals(usualSpellingOf(path));
+    }
+
+    /** Whether the two agree on the usual spelling of every file. */
+    public boolean spellsLike(Territory other) {
+        return directories.equals(other.directories)
+                || (scheme().equals(other.scheme())
+                        && Stream.concat(directories.stream(), other.directories.stream())
+                                .map(directory -> directory + "/")
+                                .allMatch(path -> usualSpellingOf(path).equals(other.usualSpellingOf(path))));
+    }
+
+    private String usualSpellingOf(String path) {
+        String identity = FileNames.identity(path);
+        for (String directory : directories) {
+            String start = FileNames.identity(directory);
+            if (identity.startsWith(start) && identity.startsWith("/", start.length())) {
+                return directory + identity.substring(start.length());
+            }
+        }
+        return FileNames.spellings(path)
+                .filter(name -> FileNames.schemeOf(name).equals(scheme()))
+                .findFirst()
+                .orElse(identity);
+    }
+
+    private String scheme() {
+        return FileNames.schemeOf(directories.getFirst());
     }
 
     public void require(String location) {

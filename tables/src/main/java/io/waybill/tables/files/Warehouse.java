@@ -231,6 +231,7 @@ public final class Warehouse {
                         "File %s %s. The node setting check-data-files=false admits files unchecked"
                                 .formatted(location, inside ? "does not exist" : "is outside the warehouse"));
             }
+            Links.requireOwnName(location, roots);
             sizes.accept(location, size.getAsLong());
         });
     }

@@ -192,6 +192,8 @@ public final class FileEntry {
         FileEntry entry = new FileEntry(manifest, fixedHasLength);
         AvroFile.readFields(schema, in, (name, type) -> entry.readField(name, type, in));
         checkArgument(!entry.path.isEmpty(), "an entry has no file_path");
+        // Readers ignore an offset on anything but a Puffin file.
+        entry.isVector &= !entry.holdsRows;
         return entry;
     }
 
@@ -201,7 +203,7 @@ public final class FileEntry {
 
     /** Tells files apart. Deletion vectors can share a path. */
     public String identity() {
-        return contentOffset == 0 ? path : path + "#" + contentOffset;
+        return isVector && contentOffset != 0 ? path + "#" + contentOffset : path;
     }
 
     /** The list's entry for the manifest that it was read from. */

@@ -8,6 +8,7 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.protocol.FileNames;
 import io.waybill.tables.files.Locations;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * An index from directories to the tables that have ever had files in them or below. Every commit enters its files'
@@ -215,9 +217,11 @@ public final class Footprint {
         return tables;
     }
 
-    /** Whether another table has ever been entered under a directory, below it or above it. */
+    /** Whether another table has ever been entered under a directory or its twin, below it or above it. */
     public static boolean isShared(Rows rows, String directory, long tableId) {
-        return tablesIn(rows, directory, 1).stream().anyMatch(id -> id != tableId);
+        return Stream.of(directory, FileNames.twin(directory))
+                .flatMap(name -> tablesIn(rows, name, 1).stream())
+                .anyMatch(id -> id != tableId);
     }
 
     /**

@@ -3,6 +3,7 @@ package io.waybill.tables.commit.delta;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
+import io.waybill.protocol.FileNames;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -30,15 +31,15 @@ public final class LiveOnce {
             List<Manifest> carried,
             Manifests manifests) {
         Multiset<String> dropped = HashMultiset.create();
-        before.forEach(file -> dropped.add(file.identity()));
+        before.forEach(file -> dropped.add(identityOf(file)));
         Multiset<String> kept = HashMultiset.create();
         Multiset<String> added = HashMultiset.create();
         Set<String> removed = new HashSet<>();
         for (FileEntry file : written) {
             if (file.wasDeletedBy(snapshotId)) {
-                removed.add(file.identity());
+                removed.add(identityOf(file));
             } else if (file.isLive()) {
-                (file.wasAddedBy(snapshotId) ? added : kept).add(file.identity());
+                (file.wasAddedBy(snapshotId) ? added : kept).add(identityOf(file));
             }
         }
         for (String file : kept.elementSet()) {
@@ -56,14 +57,19 @@ public final class LiveOnce {
         if (!unaccounted.isEmpty()) {
             manifests.warehouse().parallel().forEach(carried, manifest -> {
                 for (FileEntry file : manifests.entries(manifest)) {
-                    if (file.isLive() && unaccounted.contains(file.identity())) {
-                        throw removed.contains(file.identity())
+                    if (file.isLive() && unaccounted.contains(identityOf(file))) {
+                        throw removed.contains(identityOf(file))
                                 ? staysLive(snapshotId, file.path())
                                 : liveTwice(snapshotId, file.path());
                     }
                 }
             });
         }
+    }
+
+    /** An expiry deletes the file that a DELETED entry names, however that is spelled. */
+    private static String identityOf(FileEntry file) {
+        return FileNames.identity(file.identity());
     }
 
     private static Refusal staysLive(long snapshotId, String file) {

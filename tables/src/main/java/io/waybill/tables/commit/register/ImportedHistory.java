@@ -24,7 +24,7 @@ final class ImportedHistory {
 
     private final Territory territory;
     private final UnfinishedDeletions doomed;
-    /** A file of the catalog's from each directory that has one, and any other from each outside the territory. */
+    /** A file of the catalog's from each directory that has one, and any other from each that is outside the territory or respelled. */
     private final Map<String, String> samples = new TreeMap<>();
 
     private final boolean isTooLong;
@@ -62,7 +62,7 @@ final class ImportedHistory {
             doomedFile = file;
         }
         boolean isCatalogs = Manifests.isCatalogs(file);
-        if (isCatalogs || !territory.contains(file)) {
+        if (isCatalogs || !territory.contains(file) || !territory.isUsualSpelling(file)) {
             keep(isCatalogs + Locations.directoryOf(file), file);
         }
     }

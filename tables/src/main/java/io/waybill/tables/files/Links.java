@@ -1,0 +1,51 @@
+package io.waybill.tables.files;
+
+import io.waybill.tables.Refusal;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** In a warehouse that is a directory, a symbolic link gives a file a second name that no comparison of names can see. */
+final class Links {
+    private Links() {}
+
+    /**
+     * Refuses a name that leads through a link to another place in the warehouse. A root may be a link, and a link may lead
+     * out, as to another disk, since the files there have no other name inside.
+     */
+    static void requireOwnName(String location, List<String> roots) {
+        String name = Locations.canonical(location);
+        if (!name.startsWith("/")) {
+            return;
+        }
+        Path file = Path.of(name);
+        Path real = realPathOf(file);
+        List<Path> ownNames = roots.stream()
+                .map(Locations::canonical)
+                .filter(root -> root.startsWith("/"))
+                .map(Path::of)
+                .<Path>mapMulti((root, names) -> {
+                    Path realRoot = realPathOf(root);
+                    if (real.startsWith(realRoot)) {
+                        names.accept(root.resolve(realRoot.relativize(real)));
+                    }
+                })
+                .toList();
+        if (!ownNames.isEmpty() && !ownNames.contains(file)) {
+            throw Refusal.cannotTell(
+                    location
+                            + " leads through a symbolic link to a file elsewhere in the warehouse. Name the file without the link");
+        }
+    }
+
+    private static Path realPathOf(Path path) {
+        try {
+            return path.toRealPath();
+        } catch (NoSuchFileException _) {
+            return path;
+        } catch (IOException e) {
+            throw new StorageException(path.toString(), e);
+        }
+    }
+}
