@@ -1,6 +1,7 @@
 package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
 import io.waybill.ledger.Condition;
@@ -265,7 +266,7 @@ public final class Footprint {
             return goesOn.get();
         });
         if (goesOn.get()) {
-            require.accept(new Condition.Empty(from.get(), prefix.packEnd()));
+            require.accept(new Condition.Empty(requireNonNull(from.get()), prefix.packEnd()));
         }
     }
 
