@@ -59,7 +59,7 @@ class SharedPuffinFilesTest extends OnOneTable {
         table.newAppend().appendFile(other).commit();
         DeleteFile vector = vector(other, Lake.write(table), 4);
         table.newRowDelta().addDeletes(vector).commit();
-        for (int i = 0; i < 40; i++) {
+        for (int i = 0; i < 260; i++) {
             vector = replace(other, vector);
         }
         table.newDelete().deleteFile(other).commit();

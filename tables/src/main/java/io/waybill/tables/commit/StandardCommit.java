@@ -7,7 +7,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
 import io.waybill.tables.commit.compat.HiddenHistory;
 import io.waybill.tables.commit.compat.Sender;
-import io.waybill.tables.commit.compat.SharedPuffinFiles;
+import io.waybill.tables.commit.compat.SparedSnapshot;
 import io.waybill.tables.commit.compat.StalePlans;
 import io.waybill.tables.commit.definition.ChosenIds;
 import io.waybill.tables.commit.definition.DefinitionsInUse;
@@ -66,7 +66,7 @@ public final class StandardCommit implements Change {
     private final Sender sender;
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
-    private final SharedPuffinFiles puffinFiles;
+    private final SparedSnapshot sparing;
     private final @Nullable Validation validation;
 
     /** Those of its snapshots. Empty unless it does nothing but put snapshots on branches. */
@@ -94,7 +94,7 @@ public final class StandardCommit implements Change {
         this.inUse = new DefinitionsInUse(updates, snapshots.manifests());
         this.fileTypes =
                 new NewFileTypes(warehouse, () -> sent.values().stream().flatMap(SentSnapshot::newFilesWithColumns));
-        this.puffinFiles = new SharedPuffinFiles(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
+        this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
             warehouse.requireDataFiles(Updates.lastingStatisticsFiles(updates));
@@ -206,7 +206,7 @@ public final class StandardCommit implements Change {
             statisticsExist.get();
             inUse.prepare(likelyBase);
             fileTypes.read(likelyBase);
-            puffinFiles.prepare(likelyBase);
+            sparing.prepare(likelyBase);
             gained.read(likelyBase);
             hidden.requireSafeRefs(likelyBase);
         });
@@ -255,7 +255,7 @@ public final class StandardCommit implements Change {
         StalePlans.refuse(draft, updates, requirements, expiry);
         hidden.requireSafeRefs(draft);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
-        List<MetadataUpdate> safe = puffinFiles.safeUpdates(draft);
+        List<MetadataUpdate> safe = sparing.safeUpdates(draft);
         Updates applier = new Updates(draft, safe, warehouse);
         hidden.requireInformedCleanUp(draft, expiry);
         Territory territory = own == null ? null : own.get();
@@ -292,7 +292,7 @@ public final class StandardCommit implements Change {
             }
         }
         applier.finish();
-        if (isOldExpiry() || puffinFiles.sparesOne()) {
+        if (isOldExpiry() || sparing.sparesOne()) {
             HeadTag.set(draft);
         }
         inUse.require(draft, before, movedTo);

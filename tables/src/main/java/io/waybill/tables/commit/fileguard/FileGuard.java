@@ -185,6 +185,14 @@ public final class FileGuard {
                 : null;
     }
 
+    /** Whether the last that happened to a data file, on any branch, is known to be its removal by one of some snapshots. */
+    public static boolean wasLastRemovedBy(Lineage table, Set<Long> snapshotIds, String file) {
+        return read(table, FileId.of(file)).stream()
+                .findFirst()
+                .filter(last -> last.fate != Fate.ADDED && snapshotIds.contains(last.snapshotId))
+                .isPresent();
+    }
+
     /** Refuses files that a branch was lately given, whatever has become of them since. */
     public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
         for (String file : files) {

@@ -1,0 +1,222 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.Lake.file;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.Transaction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Iceberg's expiry would delete a file that an expired snapshot removed, though it has been added again. */
+class ReaddedFilesTest extends OnOneTable {
+    private DataFile readded;
+    private DataFile dead;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void anExpiryKeepsIt(int formatVersion) {
+        recreate(formatVersion);
+        addAndDeleteBoth();
+        addAgain();
+
+        assertExpiryKeepsIt();
+    }
+
+    @Test
+    void anExpiryKeepsItInARegisteredTable() {
+        addAndDeleteBoth();
+        addAgain();
+        registerAgain();
+        table = catalog.table(NAME.name(), "expirer");
+
+        assertExpiryKeepsIt();
+    }
+
+    @Test
+    void anExpiryKeepsItBehindManyAppendsOnANewOwner() {
+        addAndDeleteBoth();
+        addAgain();
+        for (int i = 0; i < 40; i++) {
+            append();
+        }
+        catalog.failOver();
+
+        assertExpiryKeepsIt();
+    }
+
+    @Test
+    void anExpiryKeepsItForASnapshotThatIsNeitherTheOldestNorTheHead() {
+        addAndDeleteBoth();
+        append();
+        append();
+        addAgain();
+        table.newDelete().deleteFile(readded).commit();
+
+        expiry().retainLast(3).commit();
+
+        assertThat(catalog.files).contains(readded.location()).doesNotContain(dead.location());
+    }
+
+    @Test
+    void anExpiryKeepsItIfItsRemoversSummaryCountsNothing() {
+        addAndDeleteBoth();
+        addAgain();
+        JsonNode metadata = TestCatalog.json(TableMetadataParser.toJson(catalog.load(NAME.name())));
+        metadata.findValues("summary").forEach(summary -> ((ObjectNode) summary).retain("operation"));
+        String file = table.location() + "/metadata/foreign.metadata.json";
+        catalog.io.addFile(file, metadata.toString().getBytes(UTF_8));
+        unregisterTheTable();
+        registerUnderItsName(file);
+
+        assertExpiryKeepsIt();
+    }
+
+    @Test
+    void anExpiryKeepsItBehindMoreRemoversThanTheCatalogReads() {
+        overwriteOften();
+        addAndDeleteBoth();
+        addAgain();
+
+        assertExpiryKeepsIt();
+    }
+
+    @Test
+    void noSnapshotIsSparedInABusyTableWhoseNotesShowThatNoFileCameBack() {
+        addAndDeleteBoth();
+        overwriteOften();
+
+        expiry().retainLast(260).commit();
+
+        assertThat(table.snapshots()).hasSize(260);
+    }
+
+    @Test
+    void theSparedSnapshotGoesWithALaterExpiry() {
+        addAndDeleteBoth();
+        addAgain();
+        append();
+        assertExpiryKeepsIt();
+
+        expiry().commit();
+
+        assertThat(table.snapshots()).hasSize(1);
+        assertThat(catalog.files).contains(readded.location()).doesNotContain(dead.location());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noSnapshotIsSparedIfNoFileCameBack(boolean isRegistered) {
+        addAndDeleteBoth();
+        append();
+        if (isRegistered) {
+            registerAgain();
+        }
+
+        expiry().commit();
+
+        assertThat(table.snapshots()).hasSize(1);
+        assertThat(table.refs()).containsOnlyKeys("main");
+        assertThat(catalog.files).doesNotContain(readded.location(), dead.location());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It deletes its files before the catalog hears of it",
+            withExceptions = AssertionError.class)
+    void anExpiryInATransactionKeepsIt() {
+        addAndDeleteBoth();
+        addAgain();
+        Transaction transaction = table.newTransaction();
+        transaction.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        transaction.commitTransaction();
+
+        assertThat(catalog.files).contains(readded.location());
+    }
+
+    /** With a snapshot off main, the library's second try would throw at the lists that its first had deleted. */
+    @Test
+    void aTransactionThatExpiresStillLandsAfterAConflict() {
+        addAndDeleteBoth();
+        Transaction transaction = catalog.table(NAME.name(), "loser").newTransaction();
+        transaction.newAppend().appendFile(file(table)).commit();
+        transaction
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .retainLast(2)
+                .commit();
+        append();
+
+        transaction.commitTransaction();
+
+        table.refresh();
+        assertThat(table.newScan().planFiles()).hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The catalog does not know what a client will delete",
+            withExceptions = AssertionError.class)
+    void aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack() {
+        addAndDeleteBoth();
+        append();
+        List<String> doomed = new ArrayList<>();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .deleteWith(doomed::add)
+                .commit();
+
+        call(Operation.APPEND, appendOf(readded));
+        doomed.forEach(catalog.io::deleteFile);
+
+        table.refresh();
+        assertThat(table.newScan().planFiles())
+                .map(task -> task.file().location())
+                .isSubsetOf(catalog.files);
+    }
+
+    private void addAndDeleteBoth() {
+        readded = file(table);
+        dead = file(table);
+        table.newAppend().appendFile(readded).appendFile(dead).commit();
+        table.newDelete().deleteFile(readded).deleteFile(dead).commit();
+    }
+
+    private void addAgain() {
+        table.newAppend().appendFile(readded).commit();
+    }
+
+    private void overwriteOften() {
+        for (int i = 0; i < 260; i++) {
+            table.newReplacePartitions().addFile(file(table)).commit();
+        }
+    }
+
+    private void append() {
+        table.newFastAppend().appendFile(file(table)).commit();
+    }
+
+    private ExpireSnapshots expiry() {
+        return table.expireSnapshots().expireOlderThan(Long.MAX_VALUE);
+    }
+
+    private void assertExpiryKeepsIt() {
+        expiry().commit();
+
+        assertThat(table.snapshots()).hasSizeLessThanOrEqualTo(2);
+        assertThat(table.newScan().planFiles())
+                .map(task -> task.file().location())
+                .contains(readded.location());
+        assertThat(catalog.files).contains(readded.location());
+    }
+}

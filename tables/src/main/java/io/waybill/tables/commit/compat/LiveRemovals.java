@@ -1,0 +1,172 @@
+package io.waybill.tables.commit.compat;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.apache.iceberg.ManifestContent.DATA;
+import static org.apache.iceberg.ManifestContent.DELETES;
+
+import com.google.common.collect.Streams;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.ManifestListReader;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.ManifestContent;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for files that expiring snapshots mark as deleted, though a snapshot that stays has them: files that were added
+ * again, and Puffin files that hold other vectors. It goes by manifests, so it does not matter who wrote the table
+ * or when. What it cannot read, or could read only at length, is taken to have such a file.
+ */
+final class LiveRemovals {
+    /** The most lists that one step reads. */
+    static final int MAX_SNAPSHOTS = 256;
+
+    private static final int MAX_MANIFESTS = 1000;
+    private static final long MAX_MANIFEST_BYTES = 32 << 20;
+    private static final int MAX_REMOVED_FILES = 100_000;
+    private static final int BYTES_PER_PATH = 100;
+
+    private final Manifests manifests;
+    private final Parallel parallel;
+
+    private static final class CannotTell extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    LiveRemovals(Manifests manifests) {
+        this.manifests = manifests;
+        this.parallel = manifests.warehouse().parallel();
+    }
+
+    /**
+     * The oldest remover that may have marked such a file.
+     *
+     * @param isDead whether a data file is known not to have come back
+     * @param ends the oldest snapshot that stays, and the heads
+     * @param laterRemovers those between. A data file that came back is in a head unless one of them removed it again
+     */
+    Optional<SnapshotInfo> firstToHarm(
+            List<SnapshotInfo> removers,
+            Predicate<String> isDead,
+            List<SnapshotInfo> ends,
+            Supplier<List<SnapshotInfo>> laterRemovers) {
+        try {
+            List<Manifest> marking = markingManifests(removers);
+            Map<String, Integer> data = markedIn(only(DATA, marking), removers);
+            Map<String, Integer> deletes = markedIn(only(DELETES, marking), removers);
+            data.keySet().removeIf(isDead);
+            if (data.isEmpty() && deletes.isEmpty()) {
+                return Optional.empty();
+            }
+            List<Manifest> live = listedBy(ends, Manifest::hasLiveFiles);
+            List<Manifest> later = data.isEmpty() ? List.of() : markingManifests(laterRemovers.get());
+            return Streams.concat(
+                            find(data, only(DATA, live), FileEntry::isLive),
+                            find(data, only(DATA, later), it -> !it.isLive()),
+                            find(deletes, only(DELETES, live), FileEntry::isLive))
+                    .min(Integer::compare)
+                    .map(removers::get);
+        } catch (CannotTell _) {
+            int first = parallel.map(removers, it -> exists(it.manifestList())).indexOf(true);
+            return first < 0 ? Optional.empty() : Optional.of(removers.get(first));
+        }
+    }
+
+    /** Each path with the index of its first remover. An entry's own snapshot id may be wrong, as PyIceberg's are. */
+    private Map<String, Integer> markedIn(List<Manifest> marking, List<SnapshotInfo> removers) {
+        List<Long> ids = removers.stream().map(SnapshotInfo::id).toList();
+        requireAtMost(
+                MAX_REMOVED_FILES,
+                marking.stream()
+                        .mapToLong(it -> requireNonNullElse(it.deletedFilesCount(), 0))
+                        .sum());
+        Map<String, Integer> removed = new HashMap<>();
+        select(marking, manifest -> it -> it.isLive() ? null : Map.entry(it.path(), ids.indexOf(manifest.snapshotId())))
+                .forEach(file -> {
+                    Reservation.take(BYTES_PER_PATH + file.getKey().length());
+                    removed.merge(file.getKey(), file.getValue(), Math::min);
+                });
+        return removed;
+    }
+
+    private Stream<Integer> find(Map<String, Integer> removed, List<Manifest> listed, Predicate<FileEntry> counts) {
+        return removed.isEmpty()
+                ? Stream.empty()
+                : select(listed, _ -> it -> counts.test(it) ? removed.get(it.path()) : null);
+    }
+
+    private static List<Manifest> only(ManifestContent content, List<Manifest> listed) {
+        return listed.stream().filter(it -> it.content() == content).toList();
+    }
+
+    /** Those in which some snapshots have themselves marked files as deleted. */
+    private List<Manifest> markingManifests(List<SnapshotInfo> snapshots) {
+        return listedBy(
+                snapshots,
+                it -> it.hasDeletedFiles() && snapshots.stream().anyMatch(own -> own.id() == it.snapshotId()));
+    }
+
+    /** Storage is asked, since a cache would hide that an expiry in a transaction has deleted a list. */
+    private List<Manifest> listedBy(List<SnapshotInfo> snapshots, Predicate<Manifest> wanted) {
+        requireAtMost(MAX_SNAPSHOTS, snapshots.size());
+        Set<String> seen = new HashSet<>();
+        return parallel
+                .map(
+                        snapshots,
+                        it -> read(
+                                it.manifestList(),
+                                () -> ManifestListReader.read(manifests.fetch(it.manifestList())).stream()
+                                        .filter(wanted)
+                                        .toList()))
+                .stream()
+                .flatMap(List::stream)
+                .filter(it -> seen.add(it.path()))
+                .toList();
+    }
+
+    private <T> Stream<T> select(
+            List<Manifest> listed, Function<Manifest, Function<FileEntry, @Nullable T>> selectors) {
+        requireAtMost(MAX_MANIFESTS, listed.size());
+        requireAtMost(
+                MAX_MANIFEST_BYTES, listed.stream().mapToLong(Manifest::length).sum());
+        return parallel.map(listed, it -> read(it.path(), () -> manifests.select(it, selectors.apply(it)))).stream()
+                .flatMap(List::stream);
+    }
+
+    /** Nothing if the file is gone, since the library cannot act on it either. */
+    private <T> List<T> read(String location, Supplier<List<T>> reader) {
+        try {
+            return Reservation.apart(reader);
+        } catch (Refusal _) {
+            if (exists(location)) {
+                throw new CannotTell();
+            }
+            return List.of();
+        }
+    }
+
+    private boolean exists(String location) {
+        return Refusal.orNone(() -> List.of(manifests.warehouse().exists(location)))
+                .contains(true);
+    }
+
+    private static void requireAtMost(long limit, long amount) {
+        if (amount > limit) {
+            throw new CannotTell();
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package io.waybill.tables.commit.compat;
+
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Entry;
+import io.waybill.tables.state.HistoryList;
+import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * After an expiry of main's ancestors, Iceberg's Java library deletes each file that one of them removed, even if it is
+ * {@linkplain LiveRemovals live}. If the table has or had a snapshot that main's chain of parents does not reach, it looks
+ * for live files first. So such an expiry leaves one snapshot, for a later one to remove. journal/the-anchor.md says why
+ * tables do not simply show a snapshot off main.
+ */
+public final class SparedSnapshot {
+    private final List<MetadataUpdate> updates;
+    private final LiveRemovals removals;
+    private final Set<Long> expiring = new HashSet<>();
+    private boolean prepared;
+    private @Nullable Long spared;
+
+    /** @param cleansUp whether the sender is that library */
+    public SparedSnapshot(List<MetadataUpdate> updates, boolean cleansUp, Manifests manifests) {
+        this.updates = updates;
+        this.removals = new LiveRemovals(manifests);
+        // An expiry in a transaction has deleted its files already.
+        if (cleansUp && updates.stream().allMatch(SparedSnapshot::belongsToExpiry)) {
+            for (MetadataUpdate update : updates) {
+                if (update instanceof MetadataUpdate.RemoveSnapshots remove) {
+                    expiring.addAll(remove.snapshotIds());
+                }
+            }
+        }
+    }
+
+    public void prepare(Draft table) {
+        spared = expiring.isEmpty() || table.isNew()
+                ? null
+                : choose(table).map(SnapshotInfo::id).orElse(null);
+        prepared = true;
+    }
+
+    /** The updates to apply. The spared snapshot may need any schema or spec, so those stay too. */
+    public List<MetadataUpdate> safeUpdates(Draft draft) {
+        if (!prepared) {
+            prepare(draft);
+        }
+        if (spared == null) {
+            return updates;
+        }
+        Set<Long> others = new HashSet<>(expiring);
+        others.remove(spared);
+        return Stream.concat(
+                        updates.stream().filter(SparedSnapshot::removesRefOrStatistics),
+                        Stream.of(new MetadataUpdate.RemoveSnapshots(others)))
+                .toList();
+    }
+
+    /** That may leave a gap, which would mislead an older library. */
+    public boolean sparesOne() {
+        return spared != null;
+    }
+
+    /** The snapshot to spare, so that none that stays loses a file. */
+    private Optional<SnapshotInfo> choose(Draft table) {
+        HistoryList history = table.list(ListKind.SNAPSHOTS);
+        List<SnapshotInfo> removers = removersAmong(history.streamFrom(0)
+                .takeWhile(it -> expiring.contains(it.snapshotId()))
+                .map(SnapshotInfo::of));
+        if (removers.isEmpty() || !mayLookUnbroken(table)) {
+            return Optional.empty();
+        }
+        Supplier<Stream<SnapshotInfo>> kept = () -> history.streamFrom(0)
+                .filter(it -> !expiring.contains(it.snapshotId()))
+                .map(SnapshotInfo::of);
+        SnapshotInfo oldest = kept.get().findFirst().orElse(null);
+        if (oldest == null) {
+            return Optional.empty();
+        }
+        Stream<SnapshotInfo> heads = table.refs().values().stream()
+                .filter(ref -> ref.isBranch() && !expiring.contains(ref.snapshotId()))
+                .flatMap(ref -> Stream.ofNullable(table.lineage().snapshot(ref.snapshotId())));
+        List<SnapshotInfo> ends =
+                Stream.concat(Stream.of(oldest), heads).distinct().toList();
+        Predicate<String> isDead = knownToBeDead(table);
+        Optional<SnapshotInfo> risky = removals.firstToHarm(
+                removers, isDead, ends, () -> removersAmong(kept.get().skip(1)));
+        // Sparing the last leaves the chain whole, so its own files are then at risk.
+        return risky.filter(it -> Objects.equals(oldest.parentId(), it.id()))
+                .flatMap(last -> removals.firstToHarm(
+                        removers.subList(0, removers.indexOf(last)), isDead, List.of(last), List::of))
+                .or(() -> risky);
+    }
+
+    /** The guard's notes save reading a busy table. They may miss what a register brought, which all has one version. */
+    private Predicate<String> knownToBeDead(Draft table) {
+        List<Entry> first =
+                table.list(ListKind.SNAPSHOTS).streamFrom(0).limit(2).toList();
+        return first.getFirst().isOfSameVersion(first.getLast())
+                ? _ -> false
+                : file -> FileGuard.wasLastRemovedBy(table.lineage(), expiring, file);
+    }
+
+    /** The first that may remove files, and one more than are read. A summary need not count them. */
+    private static List<SnapshotInfo> removersAmong(Stream<SnapshotInfo> snapshots) {
+        return snapshots
+                .filter(it -> !it.is(DataOperations.APPEND) || Delta.announcedRemovals(it) > 0)
+                .limit(LiveRemovals.MAX_SNAPSHOTS + 1)
+                .toList();
+    }
+
+    /**
+     * Whether the sender may see only main's ancestors. A snapshot that stays can still become one before it looks, and a
+     * sender that names an expired snapshot saw an earlier table.
+     */
+    private boolean mayLookUnbroken(Draft table) {
+        long ancestors = Stream.iterate(
+                        table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)),
+                        Objects::nonNull,
+                        it -> table.lineage().snapshot(it.parentId()))
+                .limit(table.list(ListKind.SNAPSHOTS).size())
+                .filter(it -> expiring.contains(it.id()))
+                .count();
+        return ancestors == expiring.size() || !expiring.stream().allMatch(table.lineage()::retains);
+    }
+
+    private static boolean belongsToExpiry(MetadataUpdate update) {
+        return removesRefOrStatistics(update)
+                || update instanceof MetadataUpdate.RemoveSnapshots
+                || update instanceof MetadataUpdate.RemoveSchemas
+                || update instanceof MetadataUpdate.RemovePartitionSpecs;
+    }
+
+    private static boolean removesRefOrStatistics(MetadataUpdate update) {
+        return update instanceof MetadataUpdate.RemoveSnapshotRef
+                || update instanceof MetadataUpdate.RemoveStatistics
+                || update instanceof MetadataUpdate.RemovePartitionStatistics;
+    }
+}
