@@ -191,6 +191,7 @@ abstract class DelegationScenario {
         String outer = catalog.createTable(name("outer"), SCHEMA).location();
         String theirs = fileIn(admin.buildTable(name("inner"), SCHEMA)
                 .withLocation(outer + "/inner")
+                .withProperty("waybill.shared-location.enabled", "true")
                 .create());
 
         for (String moved : List.of(outer + "/inner", outer + "/inner/data")) {
