@@ -34,11 +34,9 @@ import org.jspecify.annotations.Nullable;
  * any other, and commits to those ask the table's {@link NameIndex}.
  */
 public final class SecondNames {
-    private final Warehouse warehouse;
     private final LoadingCache<Long, NameIndex> indexes;
 
     public SecondNames(Warehouse warehouse) {
-        this.warehouse = warehouse;
         this.indexes = CacheBuilder.newBuilder().softValues().build(CacheLoader.from(() -> new NameIndex(warehouse)));
     }
 
