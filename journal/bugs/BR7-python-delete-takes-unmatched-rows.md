@@ -14,3 +14,5 @@
 - **Cost:** a file that is deleted whole is read first if its statistics do not count the nulls, or for a float the NaNs, of the filter's columns.
   PyIceberg's own files count no NaNs. The time was not measured.
 - **Left:** stock PyIceberg. The catalog sees a sound removal of a file, and no filter.
+- **A hole in the first fix,** found by its tester, a model: `weight != 5` still dropped a whole file that Spark had written with a NaN. Our tests wrote their files with PyIceberg, which counts no NaNs.
+  A comparison now stands beside "not NaN" also where the filter takes NaNs. `test_a_delete_spares_a_file_whose_writer_counted_its_nan` failed before.

@@ -15,6 +15,7 @@ from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table import Table
 
 from waybill import WaybillCatalog
+from waybill.append import write_files
 
 pytestmark = pytest.mark.filterwarnings("ignore:Delete operation did not match")
 
@@ -63,6 +64,20 @@ def test_a_delete_of_whole_files_spares_one_with_a_null(cluster: Cluster, name: 
         files.delete_by_predicate(e.NotEqualTo("WEIGHT", 5), case_sensitive=False)
 
     assert ids(table) == [1, 2]
+
+
+@pytest.mark.parametrize("condition", ["price != 5", "price not in (5, 9)", "not price = 5"])
+def test_a_delete_spares_a_file_whose_writer_counted_its_nan(cluster: Cluster, name: str, condition: str) -> None:
+    table = WaybillCatalog("ours", uri=cluster.uris[0]).create_table(name, SCHEMA)
+    rows = pa.table({"id": [1, 2, 3], "weight": [1, 1, 1], "price": [5, 6, math.nan]}, SCHEMA)
+    (file,) = write_files(table.metadata, table.io, rows)
+    file.nan_value_counts[table.schema().find_field("price").field_id] = 1
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as files:
+        files.append_data_file(file)
+
+    table.delete(condition)
+
+    assert ids(table) == [1]
 
 
 @pytest.mark.parametrize("metrics", ["full", "none"])

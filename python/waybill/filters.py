@@ -21,7 +21,7 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
     """A filter that is true where this one is, and false where this one is false or, by SQL's rules, unknown.
 
     PyIceberg's delete guesses what a filter means for a null or a NaN unless the filter says so. It drops a whole file
-    for `!=` if one value is null, and in a file that it rewrites it misjudges rows under `or`. So here each predicate
+    for `!=` if one value is either, and in a file that it rewrites it misjudges rows under `or`. So here each predicate
     says so itself.
     """
 
@@ -38,7 +38,8 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
         takes_null = isinstance(test, IsNull)
         if isinstance(column.bind(schema, case_sensitive).ref().field.field_type, FloatType | DoubleType):
             takes_nan = isinstance(part, NotEqualTo | NotIn | IsNaN | NotNull) != negated
-            test = Or(IsNaN(term=column), test) if takes_nan else And(NotNaN(term=column), test)
+            numbers = And(NotNaN(term=column), test)
+            test = Or(IsNaN(term=column), numbers) if takes_nan else numbers
         return Or(IsNull(term=column), test) if takes_null else And(NotNull(term=column), test)
 
     return spell(rows, negated=False)
