@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No rewrite takes rows out of a delete's reach, whichever of the two lands first. The table starts with ids 1 to 10. */
 class DeleteReachTest {
-    private enum Route {
+    enum Route {
         ON_THE_HEAD,
         REBASED,
         VALIDATED
