@@ -19,7 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy-on-write update of id 2 copies a file of ids 1 to 3, while a sink deletes another id by equality. */
 class CopiedRowsTest extends OnACluster {
-    private enum Route {
+    enum Route {
         VALIDATED_BY_THE_OWNER,
         WITHOUT_RETRIES,
         AS_A_ROW_DELTA,
