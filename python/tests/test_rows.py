@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 
 import pyarrow as pa
 import pytest
@@ -46,6 +47,17 @@ def test_a_write_that_finds_nothing_to_do_conflicts_if_it_looked_at_an_old_versi
 
     with pytest.raises(CommitFailedException):
         write(table)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg sends nothing, and returns")
+def test_a_stock_upsert_on_an_old_version_takes_effect_or_conflicts(cluster: Cluster, name: str) -> None:
+    table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, weights(5.0).schema)
+    table.append(weights(5.0))
+    ours(*cluster.uris).load_table(name).overwrite(weights(6.0))
+
+    with suppress(CommitFailedException):
+        table.upsert(weights(5.0), ["id"])
+        assert table.refresh().scan().to_arrow()["kg"].to_pylist() == [5.0]
 
 
 def hides_a_nan(table: Table) -> bool:
@@ -93,15 +105,24 @@ def test_stock_bounds_hold_for_a_row_group_with_a_long_text(cluster: Cluster, na
     assert finds_a_row_beside_a_long_text(load_catalog("plain", uri=cluster.uris[0]), name, WRITES["append"])
 
 
-def test_an_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
-    table = ours(*cluster.uris).create_table(name, weights(5.0).schema)
+def upsert_fills_a_column_that_was_added_again(catalog: Catalog, name: str) -> bool:
+    table = catalog.create_table(name, weights(5.0).schema)
     table.append(weights(5.0))
     table.update_schema().delete_column("kg").commit()
     table.update_schema().add_column("kg", DoubleType()).commit()
 
     table.upsert(weights(5.0), ["id"])
 
-    assert table.scan().to_arrow()["kg"].to_pylist() == [5.0]
+    return bool(table.scan().to_arrow()["kg"].to_pylist() == [5.0])
+
+
+def test_an_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
+    assert upsert_fills_a_column_that_was_added_again(ours(*cluster.uris), name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg reads by the head snapshot's schema")
+def test_a_stock_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
+    assert upsert_fills_a_column_that_was_added_again(load_catalog("plain", uri=cluster.uris[0]), name)
 
 
 @pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
@@ -114,3 +135,14 @@ def test_rows_are_not_doubled_into_the_partitions_of_both_zeros(cluster: Cluster
         write(table, rows)
 
     assert table.refresh().current_snapshot() is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg writes each row to both partitions")
+def test_stock_rows_are_not_doubled_into_the_partitions_of_both_zeros(cluster: Cluster, name: str) -> None:
+    rows = weights(0.0, -0.0)
+    table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema)
+    table.update_spec().add_identity("kg").commit()
+
+    table.append(rows)
+
+    assert table.scan().count() == 2

@@ -20,6 +20,7 @@ import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A retention is set once, at any level, and nothing holds it up for longer than it must. */
 class RetentionTest extends OnOneTable {
@@ -242,6 +243,16 @@ class RetentionTest extends OnOneTable {
                         .at("/sizes/snapshots")
                         .asInt())
                 .isEqualTo(246);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "By default nothing expires or hides snapshots, so a standard load gets 413",
+            withExceptions = AssertionError.class)
+    void aTableWithDefaultSettingsStaysOpenToStockClients() {
+        outgrowTheFile();
+
+        assertThat(get(Operation.LOAD_TABLE, Map.of()).status()).isEqualTo(200);
     }
 
     @Test

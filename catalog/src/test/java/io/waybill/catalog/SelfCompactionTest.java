@@ -126,12 +126,23 @@ class SelfCompactionTest {
         return IntStream.range(0, Integer.getInteger("self-compaction.seeds", 30));
     }
 
-    /** A limit: under its own rows' number, the older rows would escape any equality deletes of the rival's. */
     @Test
-    void anOvertakenTransactionThatCompactsItsOwnUpsertWithOlderFilesIsRefused() {
+    @ExpectedToFail(
+            value = "It is refused as if the rival had added equality deletes",
+            withExceptions = CommitFailedException.class)
+    void aTransactionThatCompactsItsOwnUpsertWithOlderFilesLandsAfterAnAppend() {
         Transaction transaction = begin(2, false);
         upsertAndCompact(transaction, 2, rows, older);
-        catalog.append("t");
+
+        assertLands(true, transaction, compacted, 0);
+    }
+
+    /** Under its own rows' number, the older rows would escape the rival's deletes. */
+    @Test
+    void aTransactionThatCompactsItsOwnUpsertWithOlderFilesIsRefusedAfterAnEqualityDelete() {
+        Transaction transaction = begin(2, false);
+        upsertAndCompact(transaction, 2, rows, older);
+        deleteOlderRows(2, true);
 
         assertRefused(transaction);
     }

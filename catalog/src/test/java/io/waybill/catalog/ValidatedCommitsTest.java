@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -114,6 +115,23 @@ class ValidatedCommitsTest {
 
         assertThat(TestCatalog.text(reply)).contains("CannotTellException", Checks.FAILED);
         Lake.assertHolds(table, live);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On a table with one ref, the catalog looks only at the head and at the last day's commits",
+            withExceptions = AssertionError.class)
+    void aConflictInvitesNoCleanUpOfAFileThatOnlyAnOldSnapshotHas() {
+        create(2);
+        DataFile again = append(0);
+        table.newDelete().deleteFile(again).commit();
+        live.remove(again);
+        catalog.advance(Duration.ofHours(25));
+        fresh = again;
+        ObjectNode commit = copyOnWrite();
+        appendQuietly(0);
+
+        assertThat(send(commit).status()).isEqualTo(422);
     }
 
     @Test

@@ -10,6 +10,7 @@ import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,20 @@ class UpsertsAfterExpiryTest extends OnACluster {
             withExceptions = ValidationException.class)
     void aStockClientsUpsertLandsAfterAnExpiry() {
         upsert(observed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A transaction's row delta gets no snapshot to validate from",
+            withExceptions = ValidationException.class)
+    void anUpsertInATransactionLandsAfterAnExpiry() {
+        DataFile rows = file(observed);
+        Transaction steps = client().table(name).newTransaction();
+
+        steps.newRowDelta().addRows(rows).addDeletes(vectorFor(rows)).commit();
+        steps.commitTransaction();
+
+        Lake.assertHolds(observed, old, rows);
     }
 
     @Test

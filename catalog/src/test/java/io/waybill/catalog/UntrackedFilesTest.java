@@ -1,0 +1,96 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.Lake.file;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
+import java.util.List;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.GenericStatisticsFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.StatisticsFile;
+import org.apache.iceberg.TableMetadata.MetadataLogEntry;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Files of which the catalog loses track, at no cost in rows. */
+class UntrackedFilesTest extends OnOneTable {
+    private final DataFile rows = file(table);
+    private final Snapshot first = land(Prepared.append(table, rows)).snapshot();
+
+    @Test
+    @ExpectedToFail(
+            value = "A replay is checked only for deleted manifest lists",
+            withExceptions = AssertionError.class)
+    void aRetrysReplyNamesNoDeletedStatistics() {
+        manage();
+        String key = catalog.newKey();
+        ObjectNode request = analyze().request();
+        call(Operation.COMMIT_TABLE, request, key, null);
+        land(analyze());
+        collect();
+
+        Reply retry = call(Operation.COMMIT_TABLE, request, key, null);
+
+        assertThat(TestCatalog.metadata(retry).statisticsFiles())
+                .extracting(StatisticsFile::path)
+                .isSubsetOf(catalog.files);
+    }
+
+    /** Spark's rewrite_table_path looks for the start of an incremental copy there. */
+    @Test
+    @ExpectedToFail(
+            value = "By default the log starts again after a version without a file",
+            withExceptions = AssertionError.class)
+    void theMetadataLogKeepsTheVersionOfTheLastCopy() {
+        String copied = catalog.load(NAME.name()).metadataFileLocation();
+
+        Lake.files(table, 8).forEach(it -> call(Operation.APPEND, appendOf(it)));
+
+        assertThat(catalog.load(NAME.name()).previousFiles())
+                .extracting(MetadataLogEntry::file)
+                .contains(copied);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The collector finds a file only through the manifests that name it",
+            withExceptions = AssertionError.class)
+    void aFileIsCollectedThoughAnEngineHasDeletedItsManifests() {
+        manage();
+        table.newDelete().deleteFile(rows).commit();
+        Snapshot second = table.currentSnapshot();
+        table.newAppend().commit();
+        call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [{"action": "remove-snapshots", "snapshot-ids": [%d, %d]}]}""".formatted(first.snapshotId(), second.snapshotId()));
+        for (Snapshot expired : List.of(first, second)) {
+            expired.allManifests(catalog.io).forEach(manifest -> catalog.io.deleteFile(manifest.path()));
+        }
+
+        collect();
+
+        assertThat(catalog.files).doesNotContain(rows.location());
+    }
+
+    private Prepared analyze() {
+        var statistics = new GenericStatisticsFile(first.snapshotId(), Lake.write(table), 1, 1, List.of());
+        return Prepared.of(
+                table,
+                draft -> draft.updateStatistics().setStatistics(statistics).commit());
+    }
+
+    private void manage() {
+        table.updateProperties()
+                .set("waybill.managed", "true")
+                .set("waybill.managed.grace-ms", "500")
+                .commit();
+    }
+
+    private void collect() {
+        for (int i = 0; i < 8; i++) {
+            catalog.advance(Duration.ofHours(1));
+            catalog.owner.sweep(_ -> true);
+        }
+    }
+}

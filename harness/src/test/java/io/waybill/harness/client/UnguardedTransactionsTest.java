@@ -1,0 +1,122 @@
+package io.waybill.harness.client;
+
+import static io.waybill.catalog.Lake.file;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.waybill.catalog.Lake;
+import io.waybill.client.Commit;
+import io.waybill.client.WaybillCatalog;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Supplier;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.catalog.TableCommit;
+import org.apache.iceberg.expressions.Expressions;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Joint transactions and replacements lack guards that the client's other commits have. */
+class UnguardedTransactionsTest extends OnACluster {
+    @Test
+    @ExpectedToFail(
+            value = "commitTransaction does not learn which Commit its steps were made under",
+            withExceptions = AssertionError.class)
+    void jointStepsUnderAWritersNumberLandOnce() {
+        landOnce(() -> Commit.create().asWriter("nightly", 41));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "commitTransaction does not learn which Commit its steps were made under",
+            withExceptions = AssertionError.class)
+    void jointStepsUnderASavedKeyLandOnce() {
+        UUID key = Commit.create().key();
+        landOnce(() -> Commit.resume(key));
+    }
+
+    private void landOnce(Supplier<Commit> commit) {
+        for (int run = 0; run < 2; run++) {
+            WaybillCatalog job = client();
+            Transaction steps = job.table(name).under(commit.get()).newTransaction();
+            steps.newAppend().appendFile(file(observed)).commit();
+            var _ = catchThrowable(() -> job.commitTransaction(changesOf(steps)));
+        }
+
+        assertThat(stock.loadTable(name).snapshots()).hasSizeLessThan(2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "These two paths assert nothing about a branch that they remove",
+            withExceptions = AssertionError.class)
+    void aJointTransactionThatRemovesABranchKeepsARivalsCommit() {
+        keepsACommitThatItMissed(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "These two paths assert nothing about a branch that they remove",
+            withExceptions = AssertionError.class)
+    void aReplacementThatRemovesABranchKeepsARivalsCommit() {
+        keepsACommitThatItMissed(true);
+    }
+
+    private void keepsACommitThatItMissed(boolean replaces) {
+        observed.newAppend().appendFile(file(observed)).commit();
+        appendToAudit();
+        observed.manageSnapshots().fastForwardBranch("main", "audit").commit();
+        WaybillCatalog job = client();
+        Transaction steps = replaces
+                ? job.newReplaceTableTransaction(name, Lake.SCHEMA, false)
+                : job.table(name).newTransaction();
+        steps.manageSnapshots().removeBranch("audit").commit();
+        long missed = appendToAudit();
+
+        var _ = catchThrowable(
+                replaces ? steps::commitTransaction : () -> job.commitTransaction(Commit.create(), changesOf(steps)));
+
+        assertThat(stock.loadTable(name).refs().values())
+                .extracting(SnapshotRef::snapshotId)
+                .contains(missed);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The next replacement discards the run, and a discarded run may land again",
+            withExceptions = AssertionError.class)
+    void aLateRerunOfAReplacementLeavesTheNextOnesRows() {
+        replace(41);
+        DataFile newest = replace(42);
+
+        var _ = catchThrowable(() -> replace(41));
+
+        Lake.assertHolds(observed, newest);
+    }
+
+    private List<TableCommit> changesOf(Transaction steps) {
+        BaseTransaction open = (BaseTransaction) steps;
+        return List.of(TableCommit.create(name, open.startMetadata(), open.currentMetadata()));
+    }
+
+    private long appendToAudit() {
+        observed.newAppend().appendFile(file(observed)).toBranch("audit").commit();
+        return observed.snapshot("audit").snapshotId();
+    }
+
+    private DataFile replace(int number) {
+        DataFile rows = file(observed);
+        Transaction steps = client().newReplaceTableTransaction(name, Lake.SCHEMA, true);
+        steps.newOverwrite()
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .addFile(rows)
+                .set("waybill.writer", "nightly")
+                .set("waybill.writer-sequence", "" + number)
+                .commit();
+        steps.commitTransaction();
+        return rows;
+    }
+}
