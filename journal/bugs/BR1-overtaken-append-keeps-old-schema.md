@@ -12,3 +12,5 @@
 - **Cost:** ClickHouse can fail on an append that crossed one of those other changes, as it does after Iceberg's own retry. That was not run. Where the two
   conflict, the right rows in Spark win. A sent snapshot now looks its parent up once more, which was not measured.
 - **Left:** snapshots that have landed keep their schemas. The next commit to such a branch gives it a sound head.
+- **A hole in the first fix,** found by its tester, a model: after a column was widened and then dropped, a stale append brought it back with the narrow type, and a tag on it could not be read. Neither the parent's schema nor the
+  table's had the column, so nothing objected. A dropped column is now held to every type that it has had. `aStaleAppendBringsNoDroppedColumnBackWithANarrowerType` failed before.

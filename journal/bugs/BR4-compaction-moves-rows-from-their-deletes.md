@@ -25,3 +25,5 @@
   The store gains one kind of row, which a node of the last release ignores.
 - **Left:** a move that an earlier release or another catalog landed has no row. Encrypted snapshots cannot be read, and a transaction that has
   already deleted its expired files is not checked, since a refusal would break its table.
+- **A hole in the first fix,** found by its tester, a model, with real Flink and Spark: a merge-on-read UPDATE moves a row to the newest spec and removes no file, so the sink's next upsert doubled the key.
+  A position delete in one spec beside new rows in another now counts as a move. `aMergeOnReadUpdateMovesRowsToo` failed before.

@@ -80,6 +80,20 @@ def test_a_delete_spares_a_file_whose_writer_counted_its_nan(cluster: Cluster, n
     assert ids(table) == [1]
 
 
+@pytest.mark.parametrize("condition", ["size.kg != 1", "size.kg is not null"])
+def test_a_delete_by_a_required_member_of_an_optional_struct_is_refused(
+    cluster: Cluster, name: str, condition: str
+) -> None:
+    schema = pa.schema({"id": pa.int64(), "size": pa.struct([pa.field("kg", pa.int64(), nullable=False)])})
+    table = WaybillCatalog("ours", uri=cluster.uris[0]).create_table(name, schema)
+    table.append(pa.table({"id": [1, 2, 3], "size": [{"kg": 1}, {"kg": 3}, None]}, schema))
+
+    with pytest.raises(ValueError, match="Make it optional"):
+        table.delete(condition)
+
+    assert ids(table.refresh()) == [1, 2, 3]
+
+
 @pytest.mark.parametrize("metrics", ["full", "none"])
 def test_drawn_filters_delete_what_sql_would(cluster: Cluster, name: str, metrics: str) -> None:
     draw = random.Random(metrics)

@@ -36,10 +36,21 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
             return test
         column = part.term
         takes_null = isinstance(test, IsNull)
-        if isinstance(column.bind(schema, case_sensitive).ref().field.field_type, FloatType | DoubleType):
+        field = column.bind(schema, case_sensitive).ref().field
+        if field.required and _has_optional_parent(schema, field.field_id):
+            raise ValueError(
+                f"Cannot delete by {schema.find_column_name(field.field_id)}: PyIceberg takes a required field for"
+                " never null, even inside an optional struct. Make it optional first"
+            )
+        if isinstance(field.field_type, FloatType | DoubleType):
             takes_nan = isinstance(part, NotEqualTo | NotIn | IsNaN | NotNull) != negated
             numbers = And(NotNaN(term=column), test)
             test = Or(IsNaN(term=column), numbers) if takes_nan else numbers
         return Or(IsNull(term=column), test) if takes_null else And(NotNull(term=column), test)
 
     return spell(rows, negated=False)
+
+
+def _has_optional_parent(schema: Schema, field_id: int) -> bool:
+    parent = schema._lazy_id_to_parent.get(field_id)
+    return parent is not None and (schema.find_field(parent).optional or _has_optional_parent(schema, parent))

@@ -14,6 +14,7 @@ import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a snapshot's summary and entries say of the files that it removes must be what it does. */
 class ClaimedRemovalsTest extends OnOneTable {
@@ -75,6 +76,24 @@ class ClaimedRemovalsTest extends OnOneTable {
 
         assertThat(reply.status()).as(() -> TestCatalog.text(reply)).isEqualTo(409);
         Lake.assertHolds(table, rivals);
+    }
+
+    /** Until April 2025 PyIceberg gave every overwrite its parent's total as the number of files that it removes. */
+    @Test
+    @ExpectedToFail("A stale plan for all of a table's files sends the same")
+    void anOverwriteThatCountsAllOfItsParentsFilesAsRemovedLands() {
+        DataFile old = Lake.file(table);
+        land(Prepared.append(table, old, Lake.file(table)));
+        ObjectNode request = Prepared.of(
+                        table,
+                        it -> it.newOverwrite()
+                                .deleteFile(old)
+                                .addFile(Lake.file(table))
+                                .commit())
+                .request();
+        snapshotIn(request).withObject("summary").put("deleted-data-files", "2");
+
+        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(200);
     }
 
     private DataFile scanned(DataFile file) {

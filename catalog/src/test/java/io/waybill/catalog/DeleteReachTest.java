@@ -84,6 +84,19 @@ class DeleteReachTest {
         assertThat(deletesOf(back)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aMergeOnReadUpdateMovesRowsToo(int format) {
+        table.updateProperties().set("format-version", "" + format).commit();
+        DataFile updated = file(evolve());
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(old, false, format))
+                .addRows(updated)
+                .commit();
+
+        assertThatThrownBy(() -> delete(7)).hasMessageContaining("output-spec-id=0");
+    }
+
     @Test
     void anUpsertIsNotRebasedPastTheMoveOfItsRow() {
         DataFile moved = file(evolve());

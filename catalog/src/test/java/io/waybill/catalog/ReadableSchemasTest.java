@@ -95,6 +95,21 @@ class ReadableSchemasTest extends OnOneTable {
     }
 
     @Test
+    void aStaleAppendBringsNoDroppedColumnBackWithANarrowerType() {
+        table.updateSchema().makeColumnOptional("part").commit();
+        land(Prepared.append(table, file(table)));
+        Prepared slow = Prepared.append(table, file(table));
+        table.updateSchema().updateColumn("part", Types.LongType.get()).commit();
+        land(Prepared.append(table, file(table)));
+        table.updateSchema().deleteColumn("part").commit();
+        land(Prepared.append(table, file(table)));
+
+        assertLands(commit(slow));
+
+        assertThat(table.currentSnapshot().schemaId()).isEqualTo(table.schema().schemaId());
+    }
+
+    @Test
     void aDateThatIsHashedIntoBucketsStaysADate() {
         recreate(3);
         fill("date");

@@ -2,6 +2,7 @@ package io.waybill.tables.commit.schema;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Maps;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.Manifest;
@@ -40,7 +41,8 @@ public final class SnapshotSchema {
         Schema written = requireNonNullElse(of(sent, table), current);
         Schema inherited = parent != null && inheritsFiles(sent, list) ? of(parent, table) : null;
         List<Schema> ofFiles = List.of(written, requireNonNullElse(inherited, written), mayBeStale ? current : written);
-        if (ofFiles.stream().allMatch(it -> it.schemaId() == written.schemaId() || showsRowsOf(it, written, table))) {
+        if (ofFiles.stream().allMatch(it -> it.schemaId() == written.schemaId() || showsRowsOf(it, written, table))
+                && readsDroppedColumns(written, table)) {
             return written.schemaId();
         }
         for (Schema files : ofFiles) {
@@ -82,6 +84,16 @@ public final class SnapshotSchema {
         return !requiresDroppedColumn(written, files, current)
                 && Promotions.misread(Promotions.typesOf(files), written, table.metadata())
                         .isEmpty();
+    }
+
+    /** No later schema vouches for a dropped column, so older files may have it with any type that it ever had. */
+    private static boolean readsDroppedColumns(Schema written, Definition table) {
+        Schema current = table.metadata().schema();
+        return written.schemaId() == current.schemaId()
+                || table.schemas()
+                        .map(schema -> Maps.filterKeys(Promotions.typesOf(schema), id -> current.findField(id) == null))
+                        .allMatch(dropped -> Promotions.misread(dropped, written, table.metadata())
+                                .isEmpty());
     }
 
     private static boolean shows(NestedField own, NestedField other) {

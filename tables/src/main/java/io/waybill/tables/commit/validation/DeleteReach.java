@@ -88,12 +88,16 @@ public final class DeleteReach {
         }
     }
 
+    /** A row leaves with its file, or by a position delete, as in a merge-on-read UPDATE. */
     private static List<Integer> specsLeftBy(Delta delta, Definition table) {
-        if (delta.removed().isEmpty() || !FileGuard.carriesRowsOver(delta.snapshot())) {
-            return List.of();
-        }
+        Stream<Integer> withFiles =
+                dataSpecs(FileGuard.carriesRowsOver(delta.snapshot()) ? delta.removed() : List.of());
+        Stream<Integer> byPosition = delta.added().stream()
+                .filter(file -> !file.isData() && !file.deletesByEquality())
+                .map(DeleteReach::specOf);
         List<Integer> written = dataSpecs(delta.added()).toList();
-        return dataSpecs(delta.removed())
+        return Stream.concat(withFiles, byPosition)
+                .distinct()
                 .filter(spec -> isPartitioned(table, spec) && !written.stream().allMatch(spec::equals))
                 .toList();
     }

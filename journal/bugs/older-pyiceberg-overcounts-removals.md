@@ -1,0 +1,8 @@
+# Older PyIceberg's partial deletes get 409 at every try
+
+- **Found by** the tester of [BR11's fix](BR11-announced-removals.md), a model. That fix brought it. **Open,** rank 3.
+- **Showed:** with no rival, a delete, an overwrite and an upsert of one row in a table of two files each got 409. The client was a stand-in: PyIceberg 0.11.1, made to send the old count.
+- **Cause:** until April 2025 PyIceberg gave each overwrite its parent's `total-data-files` as `deleted-data-files`. The catalog takes that for a stale plan.
+- **Not chosen:** passing a count that equals the parent's total. Two threads that delete in a small table send just that, so rows would double again. The right answer wins over the quirk.
+- **Left to try:** exempt those releases by their `User-Agent`, which leaves BR11 open for them alone.
+- **Test:** `ClaimedRemovalsTest.anOverwriteThatCountsAllOfItsParentsFilesAsRemovedLands`, expected to fail.
