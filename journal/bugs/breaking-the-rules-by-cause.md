@@ -10,7 +10,7 @@ found the two that needed a step or a library that the differential test lacked.
 | Find | Cause | Fix | Test |
 | --- | --- | --- | --- |
 | **Rows lost.** A rerun rolled back past its first run, appended and expired. It got 200, and main had the rows of neither run | It landed without its changes because its *branch* had the run, though its *base* did not | Only a rerun that builds on its run is undone | `ExpiringRerunsTest.aRerunThatRollsBackPastItsFirstRunIsNotUndone` |
-| **A run applied twice.** The rerun of a copy-on-write MERGE with an expiry got 200 | A rerun that kept none of the first run's files landed "in its place". One that has copied those files' rows looks the same | That way to land is removed | `aRerunThatMayHaveCopiedTheFirstsRowsIsRefused` |
+| **A run applied twice.** The rerun of a copy-on-write MERGE with an expiry got 200 | A rerun that kept none of the first run's files landed "in its place". One that has copied those files' rows looks the same | That way to land is removed | `aRerunThatMayHaveCopiedTheFirstsRowsIsNotApplied` |
 | **Deleted rows came back.** A list dropped a delete file uncounted, and overstated its data's least sequence number | The delete file was called obsolete by the list's claims | By the numbers measured in the manifests | `LostRowsTest.anOverstatedSequenceNumberDoesNotMakeADeleteFileObsolete` |
 | **A false "done".** An expired step deleted a file. Adding its path again got `AlreadyCommittedException` | No manifest was left to show the removal, so the file stayed noted as live | For a day after such a removal, the table's file guard says "cannot tell" | `ExpiringExtrasTest.aFileThatAnExpiredStepRemovedIsNotCalledCommitted` |
 | **Main unreadable.** A transaction set statistics and then expired their snapshot, and got 400 | Every statistics file in the request had to exist | Only those that it leaves on the table must | `statisticsThatExpireInTheirOwnTransactionNeedNotExist` |
