@@ -32,6 +32,7 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A branch refuses each file that it has, and no other, however long ago it came by it. */
 class OldFilesTest extends OnOneTable {
@@ -330,21 +331,28 @@ class OldFilesTest extends OnOneTable {
         assertThat(replies).allMatch(reply -> reply.join().status() == 200);
     }
 
-    /** A limit: nothing else says whether the table has the file already. */
     @Test
-    void anAppendGets503WhileStorageRefusesAnOldManifestAndThenLands() {
-        land(Prepared.append(table, old));
-        String manifest =
-                table.currentSnapshot().allManifests(catalog.io).getFirst().path();
-        catalog.advance(Duration.ofHours(26));
-        catalog.failOver();
-        catalog.beforeRead = location -> checkState(!location.equals(manifest), "Storage refuses it");
-        DataFile fresh = file(table);
+    void noFileIsAddedTwiceWhileStorageRefusesAnOldManifestAndAppendsLandAfterwards() {
+        refuseAnOldManifest();
 
-        assertThat(append(fresh, "main").status()).isEqualTo(503);
+        assertThat(append(old, "main").status()).isIn(422, 503);
 
         catalog.beforeRead = _ -> {};
-        assertThat(append(fresh, "main").status()).isEqualTo(200);
+        assertThat(append(old, "main").status()).isEqualTo(422);
+        assertThat(append(file(table), "main").status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the old manifests say whether the table has the file already",
+            withExceptions = AssertionError.class)
+    void aNewFileLandsWhileStorageRefusesAnOldManifest() {
+        refuseAnOldManifest();
+
+        int status = append(file(table), "main").status();
+
+        checkState(status == 200 || status == 503, "A legal append must not be refused for good");
+        assertThat(status).isEqualTo(200);
     }
 
     @Test
@@ -361,6 +369,15 @@ class OldFilesTest extends OnOneTable {
             assertThat(append(files.get(i), "main").status()).isEqualTo(422);
         }
         assertThat(append(files.getLast(), "main").status()).isEqualTo(422);
+    }
+
+    private void refuseAnOldManifest() {
+        land(Prepared.append(table, old));
+        String manifest =
+                table.currentSnapshot().allManifests(catalog.io).getFirst().path();
+        catalog.advance(Duration.ofHours(26));
+        catalog.failOver();
+        catalog.beforeRead = location -> checkState(!location.equals(manifest), "Storage refuses it");
     }
 
     private Reply append(DataFile file, String branch) {

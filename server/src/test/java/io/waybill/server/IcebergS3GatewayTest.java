@@ -12,6 +12,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -26,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that uses Iceberg's S3FileIO takes no gateway's page for storage's answer either. */
 class IcebergS3GatewayTest {
@@ -155,6 +157,50 @@ class IcebergS3GatewayTest {
 
         assertThatThrownBy(() -> warehouse.delete(FILE))
                 .matches(it -> it instanceof StorageException failure && failure.wasDenied() == denied);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The reply that completes an upload in parts is not judged",
+            withExceptions = AssertionError.class)
+    void aPageDoesNotCompleteAnUploadInParts() {
+        status = 200;
+        gateway.createContext("/warehouse/large", exchange -> {
+            String query = exchange.getRequestURI().getQuery();
+            boolean completes = exchange.getRequestMethod().equals("POST") && query.contains("uploadId");
+            headers = completes ? Map.of() : Map.of("ETag", "\"1\"", "x-amz-request-id", "1");
+            body = completes
+                    ? "<html>Back soon</html>"
+                    : "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
+            answer(exchange);
+        });
+
+        assertThatThrownBy(() -> {
+                    try (OutputStream out = io.newOutputFile(ROOT + "/large").createOrOverwrite()) {
+                        out.write(new byte[49 << 20]);
+                    }
+                })
+                .hasStackTraceContaining("CompleteMultipartUpload");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Any empty 200 is taken for storage's", withExceptions = AssertionError.class)
+    void anEmptyPageIsNoDeletion() {
+        status = 200;
+
+        assertThatThrownBy(() -> warehouse.delete(FILE)).isInstanceOf(StorageException.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a deletion's 403 counts as a denial, so a search takes a denied list for an outage",
+            withExceptions = AssertionError.class)
+    void aReadThatStorageForbidsIsDenied() {
+        status = 403;
+        body = "<Error><Code>AccessDenied</Code></Error>";
+
+        assertThatThrownBy(() -> warehouse.read(FILE))
+                .matches(it -> it instanceof StorageException failure && failure.wasDenied());
     }
 
     private void answer(HttpExchange exchange) throws IOException {

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The console explains real trouble, and finds tables. Each test has a node of its own, since trouble shows for a minute. */
 class ConsoleExplainsTest {
@@ -206,6 +208,19 @@ class ConsoleExplainsTest {
         browser.run(
                 "const real = fetch; fetch = (path) => path.includes('/history') ? Promise.reject(Error('lost')) : real(path)");
         browser.press("refresh").awaitState("Partial").awaitText("The history could not be read", "small-files");
+    }
+
+    @Test
+    @ExpectedToFail(value = "The page asks for the table 'undefined.undefined'", withExceptions = AssertionError.class)
+    void aTablesAddressWithoutANameShowsNoMadeUpOne() {
+        browser.awaitText("1 of 1");
+
+        browser.run("location.hash = 'view=table'");
+        await().atMost(Duration.ofSeconds(50))
+                .until(() -> List.of("Failed", "Loaded")
+                        .contains(String.valueOf(browser.valueOf("document.querySelector('#state').innerText"))));
+
+        assertThat(browser.text()).doesNotContain("undefined");
     }
 
     private Table create(String name) {

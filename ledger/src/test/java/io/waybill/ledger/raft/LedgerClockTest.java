@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LedgerClockTest {
     private static final long DAY = Duration.ofDays(1).toMillis();
@@ -157,6 +158,15 @@ class LedgerClockTest {
         assertThat(clock.now()).isLessThan(cutOffAt + 6000);
         run(2, 0, 0);
         assertThat(clock.now()).isBetween(trueTime - 100, trueTime);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Clocks that all agree pass for right, so a key that is decided meanwhile is dated in the past",
+            withExceptions = AssertionError.class)
+    void clocksThatAreAllBehindAreKnownToLag() {
+        run(10, -2 * DAY, -2 * DAY, -2 * DAY);
+        assertThat(clock.possibleLagOf(clock.now())).isPositive();
     }
 
     /** Surveys, 100 ms apart, in which the voters that answer have these errors. */

@@ -18,6 +18,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsTest {
     @TempDir
@@ -79,6 +80,31 @@ class TlsTest {
 
             cluster.write("n5", "third");
             assertThat(cluster.has("n3", "second")).isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A founder's host is admitted for as long as the setting 'members' lists it",
+            withExceptions = AssertionError.class)
+    void aRemovedFoundersCertificateIsRefused() throws Exception {
+        KeyStore removed = selfSigned("removed");
+        KeyStore heir = selfSigned("heir", "127.0.0.2");
+        var own = Map.of("n1", tls(removed, removed, heir), "n2", tls(heir, removed, heir));
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            cluster.tuning = config -> config.tls(own.get(config.self().id()));
+            cluster.place("n2", "127.0.0.2");
+            cluster.startAll().start("n2");
+            cluster.node("n1").membership().add(cluster.member("n2"));
+            cluster.node("n1").membership().promote("n2");
+            cluster.awaitReady().node("n2").membership().remove("n1");
+            cluster.crash("n1");
+            cluster.awaitReady().write("n2", "alone");
+
+            try (Network network = new Network(cluster.config("n1"), () -> 1)) {
+                assertThatThrownBy(network.call(cluster.member("n2"), Topic.PROFILE, new byte[0], 60_000)::join)
+                        .hasCauseInstanceOf(UnavailableException.class);
+            }
         }
     }
 

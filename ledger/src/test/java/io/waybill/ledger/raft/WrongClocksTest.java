@@ -4,11 +4,13 @@ import static io.waybill.ledger.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -226,6 +228,28 @@ class WrongClocksTest {
 
             assertNear(cluster.node("n1"), 0);
             await().until(() -> cluster.node("n1").standstillMillis() == 0);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without storage's clock, no reading tells this from a downtime of two days",
+            withExceptions = AssertionError.class)
+    void clocksThatAreAllAheadMoveNothingForGoodThoughStorageHasNone() {
+        try (TestCluster cluster = new TestCluster(root, 1)) {
+            MarkStore clockless = Reflection.newProxy(
+                    MarkStore.class,
+                    (_, method, arguments) -> method.getName().equals("stamp")
+                            ? OptionalLong.empty()
+                            : method.invoke(cluster.marks, arguments));
+            cluster.tuning = usual -> new RaftConfig(usual.self(), cluster.founders, cluster.directory("n1"), clockless)
+                    .clock(usual.clock())
+                    .patience(usual.patience());
+            cluster.startAll().close();
+            cluster.offsetAllClocks(Duration.ofDays(2));
+            cluster.startAll().write("n1", "row");
+            cluster.offsetAllClocks(Duration.ZERO);
+            assertNear(cluster.node("n1"), 0);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.waybill.ledger.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupsTest {
     @TempDir
@@ -123,6 +125,19 @@ class BackupsTest {
             assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                     .endsWith("------");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "On one file system, a backup's table files are hard links to the node's",
+            withExceptions = AssertionError.class)
+    void damageToTheNodesFilesLeavesItsBackupWhole() throws IOException {
+        for (Path file : MoreFiles.listFiles(root.resolve("store/current"))) {
+            Files.writeString(file, "damage");
+        }
+
+        assertThat(MoreFiles.listFiles(backup))
+                .noneSatisfy(file -> assertThat(file).hasBinaryContent("damage".getBytes(UTF_8)));
     }
 
     private void assertRefused(Path damaged) {

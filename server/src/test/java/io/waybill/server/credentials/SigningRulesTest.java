@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests are signed for a table in {@code s3://lake/db/t} that used to be in {@code s3://lake/old}. Nothing is sent. */
 class SigningRulesTest {
@@ -158,6 +159,19 @@ class SigningRulesTest {
                     .isInstanceOf(Refusal.class);
         }
         assertThat(deleted).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The guard against MinIO's unpacking goes on every PUT, and Amazon reportedly refuses it on a part",
+            withExceptions = AssertionError.class)
+    void aPartOfAnUploadIsSignedWithoutUserMetadata() {
+        StorageRequest part = parse("PUT", STORE + "/lake/db/t/f?uploadId=u&partNumber=1", Map.of());
+
+        assertThat(new SigningRules(permit(Privilege.WRITE), List.of())
+                        .admit(part)
+                        .keySet())
+                .noneMatch(header -> header.startsWith("x-amz-meta-"));
     }
 
     private static boolean signs(Privilege held, String method, String uri, Map<String, String> headers) {

@@ -3,6 +3,7 @@ package io.waybill.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Access that was taken away after a backup does not come back with it. */
 class RevocationsTest {
@@ -316,6 +318,25 @@ class RevocationsTest {
         restore(backUp());
 
         assertThat(book.current().join().grants()).containsExactly(new Grant("etl", Level.WRITE, Scope.CATALOG));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The row by which an earlier release says that it has read the notices is believed",
+            withExceptions = AssertionError.class)
+    void anUpgradeRepeatsALoweringThatAnEarlierReleasesRestoreMissed() {
+        editor.add(ADMIN, "etl", Tokens.hash("secret"));
+        grant("etl", Level.ADMIN);
+        List<Edit> backup = backUp();
+        grant("etl", Level.READ);
+
+        restore(backup);
+        ledger.propose(Takeover.of(ledger)).join();
+        // All that release 6335daf does here, since it knows no notice of a lowering.
+        Edit repeated = new Edit.Put(RuleRows.REPEATED, Longs.toByteArray(Gap.endOf(ledger)));
+        ledger.propose(new Command(null, List.of(), List.of(repeated))).join();
+
+        assertThat(book.current().join().grants()).extracting(Grant::level).doesNotContain(Level.ADMIN);
     }
 
     /** An admin's grant is changed on a restored cluster and on the old one, and then the restored one takes over. */

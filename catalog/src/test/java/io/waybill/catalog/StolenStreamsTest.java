@@ -1,0 +1,79 @@
+package io.waybill.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a principal that may only append can do to others' streams and readers. */
+class StolenStreamsTest extends OnOneTable {
+    private static final Map<String, String> FIRST_EPOCH =
+            Map.of("spark.sql.streaming.queryId", "query", "spark.sql.streaming.epochId", "0");
+
+    @Test
+    @ExpectedToFail(
+            value = "A stream belongs to whoever names it first, and its job's epoch then passes for a rerun",
+            withExceptions = AssertionError.class)
+    void anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded() {
+        append(Principal.named("other"), newFile(), FIRST_EPOCH);
+        DataFile rows = newFile();
+        Caller job = catalog.caller("job", catalog.newKey(), null).as(Principal.named("job"));
+
+        boolean isConfirmed = send(job, rows, FIRST_EPOCH) == 200;
+
+        table.refresh();
+        assertThat(Lake.live(table, "main").contains(rows.location())).isEqualTo(isConfirmed);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A stream's owner is kept by name, and not by id", withExceptions = AssertionError.class)
+    void aStreamDoesNotPassToALaterPrincipalOfTheSameName() {
+        checkState(append(new Principal("etl", "etl#1", 0), newFile(), checkpoint(1)) == 200);
+        checkState(append(Principal.named("other"), newFile(), checkpoint(1000)) == 403);
+
+        assertThat(append(new Principal("etl", "etl#2", 0), newFile(), checkpoint(1000)))
+                .isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The catalog checks that an appender's file is there, and does not open it",
+            withExceptions = AssertionError.class)
+    void anAppenderCannotAddOneByteAsAParquetFile() {
+        assertThat(append(Principal.named("etl"), newFile(), Map.of())).isNotEqualTo(200);
+    }
+
+    private static Map<String, String> checkpoint(int id) {
+        return Map.of("flink.job-id", "job", "flink.operator-id", "sink", "flink.max-committed-checkpoint-id", "" + id);
+    }
+
+    private DataFile newFile() {
+        String path = table.location() + "/data/" + catalog.newKey() + ".parquet";
+        catalog.io.addFile(path, new byte[1]);
+        return DataFiles.builder(table.spec())
+                .withPath(path)
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+    }
+
+    private int append(Principal appender, DataFile file, Map<String, String> summary) {
+        var provisos = Map.of(List.of("db", NAME.name()), Clearance.Proviso.ONLY_APPENDS);
+        Caller caller = catalog.caller(appender.id(), catalog.newKey(), null)
+                .as(appender)
+                .with(new Clearance(List.of(), true, null, true, null, provisos));
+        return send(caller, file, summary);
+    }
+
+    private int send(Caller caller, DataFile file, Map<String, String> summary) {
+        String body = appendOf(file).putPOJO("summary", summary).toString();
+        return catalog.owner
+                .handle(catalog.request(Operation.APPEND, NAME.name(), body, caller))
+                .status();
+    }
+}

@@ -1,0 +1,170 @@
+package io.waybill.harness.protocol;
+
+import static com.google.common.base.Preconditions.checkState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.LocalCluster;
+import io.waybill.harness.operations.Operator;
+import io.waybill.storage.Storage;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.iceberg.ContentFileParser;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.io.FileIO;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What the signer that a reply names will sign, once names, grants or directories have changed. */
+class SignedAccessTest {
+    private static final String SECRET = "s".repeat(32);
+
+    private static LocalCluster cluster;
+    private static Rest admin;
+
+    private final String team = "team" + UUID.randomUUID().toString().substring(0, 8);
+    private final String tables = "/v1/namespaces/" + team + "/tables";
+    private final Rest writer;
+
+    SignedAccessTest() {
+        succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"%s\"]}".formatted(team)));
+        writer = logIn(waybill("principal", "add", team).get("credential").asText());
+        waybill("grant", "set", team, "write", "--namespace", team);
+    }
+
+    @BeforeAll
+    static void start(@TempDir Path dir) {
+        cluster = LocalCluster.in(dir)
+                .nodes(1)
+                .brief()
+                .config("auth.admin-secret", SECRET)
+                .config("credentials.mode", "signing")
+                .start();
+        admin = logIn("admin:" + SECRET);
+        await("the cluster's format")
+                .atMost(Duration.ofMinutes(1))
+                .until(() -> admin.post("/v1/admin/groups/first/members", "{\"member\": \"oidc:first\"}")
+                                .status()
+                        == 204);
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The denial of access to storage is answered as an outage",
+            withExceptions = AssertionError.class)
+    void aReplayedCreateGetsItsOutcomeAfterARevocation() {
+        Rest keyed = writer.keyed(Rest.newKey());
+        create(keyed);
+        waybill("grant", "set", team, "none", "--namespace", team);
+
+        assertThat(keyed.post(tables, Bodies.createTable("t", 1)).status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A replay's access is found by the table's name", withExceptions = AssertionError.class)
+    void aReplayedCreateOpensNoOtherTable() {
+        Rest keyed = writer.keyed(Rest.newKey());
+        create(keyed);
+        JsonNode successor = swap();
+
+        assertThat(signs(create(keyed), fileIn(successor))).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(value = "The signer's endpoint names its table only by name", withExceptions = AssertionError.class)
+    void aQueryReadsOnAfterItsTableIsRenamed() {
+        JsonNode loaded = create(writer);
+        checkState(signs(loaded, fileIn(loaded)));
+
+        swap();
+
+        assertThat(signs(loaded, fileIn(loaded))).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node keeps a table's directories for a minute, whatever files it gains",
+            withExceptions = AssertionError.class)
+    void aLoadOpensADirectoryThatWasJustAdded() throws IOException {
+        String file = cluster.warehouse() + "/uploads-" + team + "/1.parquet";
+        try (FileIO io = Storage.open(file, cluster.storageProperties());
+                OutputStream out = io.newOutputFile(file).createOrOverwrite()) {
+            out.write(0);
+        }
+        create(writer);
+        PartitionSpec spec = PartitionSpec.unpartitioned();
+        DataFile upload = DataFiles.builder(spec)
+                .withPath(file)
+                .withFileSizeInBytes(1)
+                .withRecordCount(1)
+                .build();
+        succeed(admin.keyed(Rest.newKey())
+                .post(
+                        tables + "/t/append",
+                        "{\"data-files\": [%s]}".formatted(ContentFileParser.toJson(upload, spec))));
+
+        assertThat(signs(succeed(writer.get(tables + "/t")).json(), file)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "Any grant opens the whole node's metrics", withExceptions = AssertionError.class)
+    void aGrantOnOneNamespaceDoesNotOpenTheMetrics() {
+        assertThat(writer.get("/metrics").status()).isEqualTo(403);
+    }
+
+    private JsonNode create(Rest creator) {
+        return succeed(creator.post(tables, Bodies.createTable("t", 1))).json();
+    }
+
+    /** Gives the name to a new table, and returns that. */
+    private JsonNode swap() {
+        String rename = """
+        {"source": {"namespace": ["%s"], "name": "t"}, "destination": {"namespace": ["%<s"], "name": "old"}}""".formatted(team);
+        succeed(admin.post("/v1/tables/rename", rename));
+        return create(admin);
+    }
+
+    private boolean signs(JsonNode reply, String file) {
+        String endpoint = reply.at("/config/signer.endpoint").asText();
+        String uri = file.replace("s3://", cluster.storageProperties().get("s3.endpoint") + "/");
+        String read =
+                "{\"region\": \"us-east-1\", \"method\": \"GET\", \"uri\": \"%s\", \"headers\": {}}".formatted(uri);
+        return !endpoint.isEmpty() && writer.post("/" + endpoint, read).status() == 200;
+    }
+
+    private static String fileIn(JsonNode reply) {
+        return reply.at("/metadata/location").asText() + "/data/1.parquet";
+    }
+
+    private static Rest.Answer succeed(Rest.Answer answer) {
+        checkState(answer.status() < 300, answer.text());
+        return answer;
+    }
+
+    private static Rest logIn(String credential) {
+        return Rest.at(cluster.uris().getFirst())
+                .with("Authorization", "Bearer " + cluster.admin().logIn(credential))
+                .with("X-Iceberg-Access-Delegation", "remote-signing");
+    }
+
+    private static JsonNode waybill(String... words) {
+        return new Operator(cluster.uris().getFirst())
+                .json(Stream.concat(Stream.of(words), Stream.of("--credential=admin:" + SECRET))
+                        .toArray());
+    }
+}

@@ -1,0 +1,82 @@
+package io.waybill.ledger.raft;
+
+import static io.waybill.ledger.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Starts at which a node draws too strong a conclusion from what it cannot see. */
+class TroubledStartsTest {
+    @TempDir
+    Path root;
+
+    @Test
+    @ExpectedToFail(
+            value = "Empty disks begin a new cluster, whatever marks the warehouse has",
+            withExceptions = AssertionError.class)
+    void emptiedDisksDoNotServeAnEmptyCatalogOverTheOldWarehouse() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
+            cluster.write("n1", "acknowledged");
+            cluster.awaitMarkOf("n1");
+            cluster.crash("n1");
+            TestCluster.delete(cluster.directory("n1"));
+
+            cluster.startOrHalt("n1");
+
+            BooleanSupplier refuses = () -> !cluster.halts.isEmpty()
+                    || String.valueOf(cluster.node("n1").status().problem()).matches("(?is).*restore.*");
+            await().until(() ->
+                    refuses.getAsBoolean() || cluster.node("n1").status().ready());
+            assertThat(refuses.getAsBoolean())
+                    .as("It halts, or asks for a restore")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "Every failure to open the log is taken for damage", withExceptions = AssertionError.class)
+    void aWriteThatFailsWhileTheLogOpensSetsNothingAside() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n1", "row");
+            cluster.stop("n1");
+            cluster.awaitReady().write("n2", "later");
+            // RocksDB then gets an I/O error when it opens this file for writing, and all its data is intact.
+            Path lock = cluster.directory("n1").resolve("raft/log/LOCK");
+            Files.delete(lock);
+            Files.createDirectory(lock);
+
+            // As a supervisor does. A start that hears no good replica in time moves nothing.
+            for (int start = 0; start < 10 && !cluster.ids().contains("n1"); start++) {
+                cluster.awaitReady().startOrHalt("n1");
+            }
+
+            assertThat(cluster.directory("n1")).isDirectoryNotContaining("glob:**/damaged-*");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It skips the terms in which it may have voted, which deposes the leader",
+            withExceptions = AssertionError.class)
+    void aFollowerThatRestartsOutOfTheOthersReachCausesNoElection() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            String leader = cluster.leader();
+            long term = cluster.node(leader).status().term();
+            List<String> followers = cluster.others(leader);
+            cluster.crash(followers.getFirst());
+            cluster.block(followers.getFirst(), followers.getLast());
+
+            RaftLedger restarted = cluster.start(followers.getFirst());
+            await().until(() -> restarted.status().ready() || restarted.status().term() > term);
+
+            assertThat(restarted.status().term()).isEqualTo(term);
+        }
+    }
+}
