@@ -17,3 +17,5 @@ refused manifest. To answer both, the catalog needs a lasting copy of every mani
 
 None helps a table from before an upgrade, whose manifests are all that there is. The 503 changes nothing, and ends when storage serves the manifest.
 Meanwhile no reader can scan the whole table either.
+
+The test that required the 503 has since become an expected failure: see [BR71](BR71-denied-file-stops-a-table.md).
