@@ -24,3 +24,19 @@ No promise broke in any run.
 Some of their loads failed too. We take those for loads that timed out while they waited for a turn, but did not trace them.
 
 With `no-merges` the rebase is as before, so the 30 ms at the median belong to the other fixes. That is about one write to storage, which is what [marking every commit](bugs/BR43-every-disk-goes-back.md) adds.
+
+## Many tables, 60f72f1d against ba89b6be
+
+`workloads/peak-steady-slow-blobs.json` with no earlier keys, cut to 45 s with 20 s of warm-up, with `--scale 0.4 --rehearse 20`. That is 1,600 commits and 1,600 loads a second. Its tables consent to every rebase, so the workload is the same for both.
+
+| | 60f72f1d | ba89b6be |
+| --- | --- | --- |
+| Commit p50, ms | 169; 160; 159 | 202; 193; 197 |
+| Append p99 of the worst group with Waybill's client, ms | 396; 280; 291 | 360; 344; 350 |
+| The same with stock clients | 628; 602; 595 | 652; 650; 656 |
+| Load p99, ms | 68; 51; 48 | 85; 78; 81 |
+| CPU for a commit and its load, ms | 5.37; 4.64; 4.61 | 5.48; 4.70; 4.68 |
+| Requests to storage for them | 4.9; 4.8; 4.9 | 5.2; 5.2; 5.2 |
+
+Nobody gave up, no promise broke and there was no election. No fix was measured by itself. This load hardly meets the paths that read more now: footers after a lost type, a drop's last file, and a stock expiry's search.
+The whole peak was not run.
