@@ -13,7 +13,8 @@ all its files, and no check walks history.
 | If any ref keeps rows | A tag is read by its own schema, and is the way to keep rows across a replace |
 | **If any branch keeps rows** | Taken |
 
-Making a column required is not judged. Iceberg allows it on the user's word that there are no nulls.
+Making a column required is not judged. Iceberg allows it on the user's word that there are no nulls. Taking that word for later writes
+and rollbacks too was [a mistake](bugs/write-across-a-required-column.md).
 
 ## How to know a new file's types
 

@@ -11,4 +11,4 @@
 - **Cost:** one new kind of row, `T`. Every commit looks for it. A table that has it makes two or three more requests to storage for each new file, for good.
   Neither was timed. The catalog now depends on Parquet's and ORC's footer structures.
 - **Left:** a stock writer's file still lands if the catalog cannot look into it, which is an expected failure in `ReadableSchemasTest`. Types that were lost
-  under an earlier release, or before a register, are not remembered.
+  under an earlier release, or before a register, are not remembered. This fix missed [columns that become required](write-across-a-required-column.md).

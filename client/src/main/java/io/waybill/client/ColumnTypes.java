@@ -15,6 +15,9 @@ final class ColumnTypes {
     static void requireStillRead(TableMetadata then, TableMetadata now) {
         if (!then.schema().sameSchema(now.schema())) {
             Promotions.misread(Promotions.typesOf(then.schema()), now.schema(), now)
+                    .or(() -> Promotions.unfilled(Promotions.nullsOf(then.schema()), now.schema())
+                            .findFirst()
+                            .map(id -> Promotions.describeUnfilled(id, now.schema())))
                     .ifPresent(how -> {
                         throw new ValidationException("The table has changed: %s. Write the files again", how);
                     });

@@ -3,6 +3,7 @@ package io.waybill.protocol;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
@@ -10,7 +11,7 @@ import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
-/** The table spec's type promotions: which types read the values and bounds that were written with another. */
+/** Which schemas read the files of another: by the table spec's type promotions, and by which columns they require. */
 public final class Promotions {
     /** In the message of a 409 for files whose schema does not fit the table's. */
     public static final String SCHEMA_CHANGED = "the schema has changed";
@@ -35,6 +36,38 @@ public final class Promotions {
             }
         }
         return Optional.empty();
+    }
+
+    /** By field id, whether files of this schema may have nulls in the column. */
+    public static Map<Integer, Boolean> nullsOf(Schema schema) {
+        Map<Integer, Boolean> nulls = new TreeMap<>();
+        TypeUtil.indexById(schema.asStruct()).forEach((id, column) -> nulls.put(id, column.isOptional()));
+        return nulls;
+    }
+
+    /**
+     * The ids of a schema's required columns that files may leave without a value. Readers show such a null as zero, and
+     * fail on a file that lacks the column, unless it has a default or the file lacks its parent too.
+     *
+     * @param nulls for each column that the files have, whether it may hold nulls
+     */
+    public static Stream<Integer> unfilled(Map<Integer, Boolean> nulls, Schema reader) {
+        Map<Integer, Integer> parents = TypeUtil.indexParents(reader.asStruct());
+        return TypeUtil.indexById(reader.asStruct()).values().stream()
+                .filter(Types.NestedField::isRequired)
+                .filter(column -> {
+                    Integer parent = parents.get(column.fieldId());
+                    boolean isNeeded =
+                            column.initialDefaultLiteral() == null && (parent == null || nulls.containsKey(parent));
+                    return nulls.getOrDefault(column.fieldId(), isNeeded);
+                })
+                .map(Types.NestedField::fieldId)
+                .sorted();
+    }
+
+    /** Words one of those as {@link #misread} does. */
+    public static String describeUnfilled(int columnId, Schema reader) {
+        return "column %s is required now, but may have no value".formatted(reader.findColumnName(columnId));
     }
 
     /** Whether a column of this table may go from one type to the other while it has files. */

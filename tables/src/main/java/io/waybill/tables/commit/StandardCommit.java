@@ -26,6 +26,7 @@ import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Parents;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
@@ -92,8 +93,10 @@ public final class StandardCommit implements Change {
         this.parents = snapshots.manifests().parents();
         this.hidden = new HiddenHistory(updates, sender, warehouse);
         this.inUse = new DefinitionsInUse(updates, snapshots.manifests());
-        this.fileTypes =
-                new NewFileTypes(warehouse, () -> sent.values().stream().flatMap(SentSnapshot::newFilesWithColumns));
+        this.fileTypes = new NewFileTypes(
+                warehouse,
+                () -> newFilesWithColumns().map(FileEntry::path),
+                () -> newFilesWithColumns().filter(FileEntry::isData).map(FileEntry::path));
         this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
@@ -215,6 +218,10 @@ public final class StandardCommit implements Change {
     @Override
     public Stream<String> knownFiles() {
         return sent.values().stream().flatMap(snapshot -> snapshot.knownFiles(sent.keySet()));
+    }
+
+    private Stream<FileEntry> newFilesWithColumns() {
+        return sent.values().stream().flatMap(SentSnapshot::newFilesWithColumns);
     }
 
     @Override

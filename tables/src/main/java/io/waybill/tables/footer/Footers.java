@@ -30,6 +30,10 @@ public final class Footers {
         byte[] read(int length);
     }
 
+    private interface Reader<T> {
+        Map<Integer, T> read(byte[] last, End end) throws IOException;
+    }
+
     private Footers() {}
 
     /**
@@ -37,13 +41,25 @@ public final class Footers {
      * Of a nested type, only the kind counts.
      */
     public static Map<Integer, Type> typesIn(String path, Warehouse warehouse) {
+        return read(
+                path,
+                warehouse,
+                (last, end) -> ParquetFooter.ends(last)
+                        ? ParquetFooter.types(end)
+                        : OrcFooter.ends(last) ? OrcFooter.types(end) : avroTypes(path, warehouse));
+    }
+
+    /** By field id, whether a column is known to hold nulls. It has none for those files either, nor for any but Parquet. */
+    public static Map<Integer, Boolean> nullsIn(String path, Warehouse warehouse) {
+        return read(path, warehouse, (last, end) -> ParquetFooter.ends(last) ? ParquetFooter.nulls(end) : Map.of());
+    }
+
+    private static <T> Map<Integer, T> read(String path, Warehouse warehouse, Reader<T> reader) {
         return Reservation.apart(() -> {
             try {
                 byte[] last = warehouse.readEnd(path, END_BYTES);
                 End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
-                return ParquetFooter.ends(last)
-                        ? ParquetFooter.types(end)
-                        : OrcFooter.ends(last) ? OrcFooter.types(end) : avroTypes(path, warehouse);
+                return reader.read(last, end);
             } catch (StorageException e) {
                 throw e;
             } catch (IOException | RuntimeException | StackOverflowError _) {

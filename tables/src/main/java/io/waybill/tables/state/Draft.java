@@ -273,6 +273,11 @@ public final class Draft {
         return newest != null && newest.serial() == snapshotsAdded && newest.runStart() <= serial;
     }
 
+    /** The refs of the version that it builds on. */
+    public Map<String, SnapshotRef> baseRefs() {
+        return Collections.unmodifiableMap(baseRefs);
+    }
+
     public Map<String, SnapshotRef> refs() {
         return Collections.unmodifiableMap(refs);
     }

@@ -85,7 +85,7 @@ public final class Append implements Change {
         this.snapshots = snapshots;
         this.manifests = snapshots.manifests();
         this.requestUploads = requestUploads;
-        this.fileTypes = new NewFileTypes(manifests.warehouse(), this::knownFiles);
+        this.fileTypes = new NewFileTypes(manifests.warehouse(), this::knownFiles, this::knownFiles);
     }
 
     @Override

@@ -235,11 +235,10 @@ public final class SentSnapshot {
     }
 
     /** The files with columns of the table that it was last found to add. */
-    public Stream<String> newFilesWithColumns() {
+    public Stream<FileEntry> newFilesWithColumns() {
         return Stream.ofNullable(delta)
                 .flatMap(read -> read.get().added().stream())
-                .filter(file -> file.isData() || file.deletesByEquality())
-                .map(FileEntry::path);
+                .filter(file -> file.isData() || file.deletesByEquality());
     }
 
     /** Whether it adds a file, or hands it on from another of these snapshots. */

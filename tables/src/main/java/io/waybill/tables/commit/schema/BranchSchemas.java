@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
@@ -41,9 +43,7 @@ public final class BranchSchemas {
                 lost, id -> requireNonNull(before).metadata().schema().findField(id) == null);
         TableMetadata table = draft.definition().metadata();
         for (String name : lost.isEmpty() ? refsSetBy(updates) : draft.refs().keySet()) {
-            SnapshotRef ref = draft.refs().get(name);
-            SnapshotInfo head =
-                    ref == null || ref.isTag() ? null : draft.lineage().snapshot(ref.snapshotId());
+            SnapshotInfo head = headOf(name, draft);
             if (head == null || (lost.isEmpty() && Objects.equals(head.schemaId(), table.currentSchemaId()))) {
                 continue;
             }
@@ -55,6 +55,62 @@ public final class BranchSchemas {
                                 .formatted(name, misread.get()));
             }
         }
+        if (before != null) {
+            boolean keepsSchema = before.schemaJson().equals(draft.definition().schemaJson());
+            (keepsSchema ? refsSetBy(updates) : draft.refs().keySet())
+                    .forEach(name -> requireValues(name, draft, before, parents));
+        }
+    }
+
+    /**
+     * Iceberg lets a user require a column on their word that the table's rows have values. That word does not cover rows
+     * which a replace leaves behind, or which no branch had.
+     */
+    private static void requireValues(String branch, Draft draft, Definition before, Parents parents) {
+        Schema current = draft.definition().metadata().schema();
+        SnapshotInfo head = headOf(branch, draft);
+        Schema named = head == null ? null : SnapshotSchema.of(head, draft.definition());
+        if (head == null || named == null || named.schemaId() == current.schemaId()) {
+            return;
+        }
+        Set<Integer> newlyRequired = Promotions.unfilled(
+                        Promotions.nullsOf(before.metadata().schema()), current)
+                .collect(Collectors.toSet());
+        Optional<Integer> unfilled = Promotions.unfilled(Promotions.nullsOf(named), current)
+                .filter(id -> newlyRequired.contains(id)
+                        ? !isNew(head, draft) && discardsMain(draft)
+                        : !wasOnABranch(head, draft))
+                .findFirst();
+        if (unfilled.isPresent() && hasRows(draft.lineage(), head, parents)) {
+            throw Refusal.badRequest(
+                    "Branch %s would hold files in which %s. Make the column optional first, write the rows again, or keep them under a tag"
+                            .formatted(branch, Promotions.describeUnfilled(unfilled.get(), current)));
+        }
+    }
+
+    private static boolean discardsMain(Draft draft) {
+        SnapshotRef old = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
+        return old != null && !leadsTo(old.snapshotId(), draft.headOf(SnapshotRef.MAIN_BRANCH), draft.lineage());
+    }
+
+    private static boolean wasOnABranch(SnapshotInfo snapshot, Draft draft) {
+        return draft.baseRefs().values().stream()
+                .anyMatch(ref -> ref.isBranch() && leadsTo(snapshot.id(), ref.snapshotId(), draft.lineage()));
+    }
+
+    private static boolean leadsTo(long snapshotId, @Nullable Long headId, Lineage table) {
+        Lineage.Landed snapshot = table.landed(snapshotId);
+        return Objects.equals(snapshotId, headId) || (snapshot != null && table.isAncestor(snapshot, headId));
+    }
+
+    private static boolean isNew(SnapshotInfo snapshot, Draft draft) {
+        return !new Lineage(draft.tableId(), draft.lineage().rows().before()).retains(snapshot.id());
+    }
+
+    /** Null unless the ref is a branch. */
+    private static @Nullable SnapshotInfo headOf(String name, Draft draft) {
+        SnapshotRef ref = draft.refs().get(name);
+        return ref == null || ref.isTag() ? null : draft.lineage().snapshot(ref.snapshotId());
     }
 
     /**
@@ -64,7 +120,7 @@ public final class BranchSchemas {
      */
     private static Map<Integer, Type> typesUnder(
             SnapshotInfo head, Draft draft, Map<Integer, Type> lost, Map<Integer, Type> revived) {
-        boolean isNew = !new Lineage(draft.tableId(), draft.lineage().rows().before()).retains(head.id());
+        boolean isNew = isNew(head, draft);
         boolean beginsHistory = isNew && draft.baseOf(head) == null;
         Map<Integer, Type> types = new TreeMap<>(beginsHistory ? Map.of() : lost);
         Schema named = SnapshotSchema.of(head, draft.definition());

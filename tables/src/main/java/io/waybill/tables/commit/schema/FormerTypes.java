@@ -11,17 +11,22 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.RowKind;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
 /**
  * The types that a table's columns have lost other than by a promotion, as in a {@code REPLACE TABLE}. They are kept for
  * good, since a job that was stopped may commit files of such a type at any later time.
  */
 final class FormerTypes {
+    /** What a column loses by becoming required: the type whose only value is null. */
+    static final Type NULL = Types.UnknownType.get();
+
     private FormerTypes() {}
 
     /** By field id, as of the version before this one. Most tables have none. */
@@ -36,13 +41,19 @@ final class FormerTypes {
         return types;
     }
 
-    /** Notes and returns those that this version loses. */
+    /** Notes those that this version loses, and returns all but {@link #NULL}. */
     static Map<Integer, Type> note(Draft draft, Definition before) {
-        Map<Integer, Type> lost = before.schemaJson().equals(draft.definition().schemaJson())
-                ? Map.of()
-                : lostBetween(before, draft.definition().metadata());
-        if (!lost.isEmpty()) {
+        if (before.schemaJson().equals(draft.definition().schemaJson())) {
+            return Map.of();
+        }
+        TableMetadata after = draft.definition().metadata();
+        Map<Integer, Type> lost = lostBetween(before, after);
+        List<Integer> required = Promotions.unfilled(
+                        Promotions.nullsOf(before.metadata().schema()), after.schema())
+                .toList();
+        if (!lost.isEmpty() || !required.isEmpty()) {
             SetMultimap<Integer, Type> all = before(draft);
+            required.forEach(id -> all.put(id, NULL));
             lost.forEach((id, type) -> all.put(id, Footers.typeNamed(Promotions.nameOf(type))));
             Packer row = new Packer();
             all.forEach((id, type) -> row.number(id).text(Promotions.nameOf(type)));
