@@ -12,6 +12,7 @@ import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
+import io.waybill.protocol.ClientSettings;
 import io.waybill.tables.state.RowKind;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,18 @@ class ClientSettingsTest extends OnOneTable {
         for (Holder holder : Holder.values()) {
             assertRefused(set(holder, key, true));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"write.metadata.metrics.column.impl", "write.parquet.bloom-filter-enabled.column.impl"})
+    void aColumnsNameMakesNoSetting(String key) {
+        assertThat(ClientSettings.include(key)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {" hadoop.security.key.provider.path", "parquet.crypto.factory.class "})
+    void spacesHideNoSetting(String key) {
+        assertThat(ClientSettings.include(key)).isTrue();
     }
 
     @ParameterizedTest

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The properties that configure the client which loads them: its endpoints, signer, proxy, login, and the classes that
@@ -39,10 +40,15 @@ public final class ClientSettings {
     private static final Set<String> NAMES =
             Set.of("uri", "token", "credential", "oauth2-server-uri", "ssl", "DEFAULT_SCHEME", "DEFAULT_NETLOC");
 
+    /** These end in a column's name, which may be any text. */
+    private static final Pattern OF_A_COLUMN = Pattern.compile("write\\.(metadata|parquet)\\.[a-z-]+\\.column\\.");
+
     private ClientSettings() {}
 
-    public static boolean include(String property) {
+    public static boolean include(String name) {
+        String property = name.trim(); // As Hadoop's configuration does.
         return !property.startsWith(UNCHECKED)
+                && !OF_A_COLUMN.matcher(property).lookingAt()
                 && (NAMES.contains(property)
                         || FAMILIES.contains(property.substring(0, Math.max(0, property.indexOf('.'))))
                         || PREFIXES.stream().anyMatch(property::startsWith)
