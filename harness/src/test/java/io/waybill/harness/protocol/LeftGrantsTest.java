@@ -1,5 +1,6 @@
 package io.waybill.harness.protocol;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.harness.protocol.SecureCluster.ADMIN;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three secured nodes. Each test has a namespace with the table {@code t}, and a reader of that table alone. */
 class LeftGrantsTest {
@@ -173,6 +175,60 @@ class LeftGrantsTest {
                 job.createTable(name("t"), Commit.SCHEMA);
             }
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only the grants on tables and views are marked as left",
+            withExceptions = AssertionError.class)
+    void aDroppedNamespacesGrantsOpenNoLaterNamespace() {
+        Namespace project = Namespace.of(team + "project");
+        admin.createNamespace(project);
+        cluster.waybill("grant", "set", team, "read", "--namespace", project.toString());
+        checkState(admin.dropNamespace(project));
+
+        admin.createNamespace(project);
+        admin.createTable(TableIdentifier.of(project, "t"), Commit.SCHEMA);
+
+        Rest.Answer load = cluster.withToken(reader, 0).get("/v1/namespaces/" + project + "/tables/t");
+        assertThat(load.status()).isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Any rename by the principal that freed the name is a swap",
+            withExceptions = AssertionError.class)
+    void aMoveFromAnotherNamespaceIsNoSwap() {
+        TableIdentifier unrelated = TableIdentifier.of(team + "closed", "t");
+        admin.createNamespace(unrelated.namespace());
+        admin.createTable(unrelated, Commit.SCHEMA);
+        free("purge");
+
+        admin.renameTable(unrelated, name("t"));
+
+        assertThat(loads("tables")).containsOnly(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The grants end before the transaction's other tables are checked",
+            withExceptions = AssertionError.class)
+    void aRefusedTransactionEndsNone() {
+        create("z");
+        free("drop");
+        String transaction = """
+                {"table-changes": [
+                  {"identifier": {"namespace": ["%1$s"], "name": "t"}, %2$s,
+                  {"identifier": {"namespace": ["%1$s"], "name": "z"}, "updates": [],
+                   "requirements": [{"type": "assert-current-schema-id", "current-schema-id": 7}]}]}""";
+        String creation = Bodies.stagedCreate(cluster.dir.resolve("warehouse").toString());
+
+        Rest.Answer refusal =
+                asAdmin().post("/v1/transactions/commit", transaction.formatted(team, creation.substring(1)));
+        checkState(refusal.status() == 409, refusal.text());
+        checkState(asAdmin().post(path("tables") + "/undrop", "").status() < 300);
+
+        assertThat(loads("tables")).containsOnly(200);
     }
 
     private void free(String how) {
