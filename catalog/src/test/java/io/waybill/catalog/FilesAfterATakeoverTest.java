@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.catalog.SharedWarehouse.BRIEF;
 import static io.waybill.catalog.SharedWarehouse.LONG;
 import static io.waybill.catalog.SharedWarehouse.OFF;
@@ -8,10 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.SharedWarehouse.Cluster;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster serves no table whose files another cluster has deleted since it was searched. */
 class FilesAfterATakeoverTest extends OnASharedWarehouse {
@@ -98,5 +101,50 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         assertThat(restored.load().status()).isEqualTo(200);
         assertThat(warehouse.client.reads).noneMatch(file -> file.endsWith(".parquet"));
         assertThat(restored.send(unsent).status()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The undone history's metadata files stay in the folder, with the highest numbers",
+            withExceptions = AssertionError.class)
+    void aDropAndARegisterDoNotBringBackWhatARestoreUndid() {
+        Cluster old = warehouse.found(LONG);
+        Path backup = old.save();
+        old.overwrite();
+        old.overwrite();
+        old.stop();
+        Cluster restored = warehouse.restore(backup, LONG).start();
+        restored.takeOver(false);
+        TestCatalog client = restored.serve();
+        long head = client.load("t").currentSnapshot().snapshotId();
+        checkState(client.send(Operation.DROP_TABLE, "t", "").status() == 204);
+
+        Reply reply = client.register("t", client.newestMetadataFile());
+
+        if (reply.status() != 400) {
+            assertThat(TestCatalog.metadata(reply).currentSnapshot().snapshotId())
+                    .isEqualTo(head);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cluster learns that it was replaced only from marks that 60f72f1d does not write",
+            withExceptions = AssertionError.class)
+    void aClusterThatTheLastReleaseReplacedSearchesBeforeItServes() {
+        Cluster old = warehouse.found(LONG);
+        old.stop();
+        Cluster successor =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
+        successor.takeOver(false);
+        successor.overwrite();
+        successor.collect();
+        successor.stop();
+        warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
+        warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
+
+        old.comeBack();
+
+        assertLacksAFile(old.load());
     }
 }

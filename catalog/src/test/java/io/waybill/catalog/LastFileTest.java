@@ -1,14 +1,16 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;
-import io.waybill.tables.state.MetadataFiles;
+import io.waybill.ledger.UnavailableException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
@@ -133,6 +135,33 @@ class LastFileTest extends OnOneTable {
                 .isEqualTo(all);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A drop writes no file if the head has one, so a failed commit's is the newest",
+            withExceptions = AssertionError.class)
+    void aRollbackThatFailedDoesNotLandByADropAndARegister() {
+        List<Long> all = append(3);
+        table.refresh();
+        Catalog dying = catalog.newNode(Reflection.newProxy(
+                Ledger.class,
+                (_, method, arguments) -> method.getName().equals("propose") && ((Command) arguments[0]).claim() != null
+                        ? CompletableFuture.failedFuture(new UnavailableException("Killed before it proposed"))
+                        : method.invoke(catalog.ledger, arguments)));
+        String rollback = """
+                {"requirements": [], "updates": [
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}""".formatted(all.getFirst());
+        dying.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), rollback));
+        checkState(catalog.load(NAME.name()).currentSnapshot().snapshotId() == all.getLast());
+        checkState(call(Operation.DROP_TABLE, "").status() == 204);
+
+        Reply reply = catalog.register(NAME.name(), catalog.newestMetadataFile());
+
+        if (reply.status() != 400) {
+            assertThat(TestCatalog.metadata(reply).currentSnapshot().snapshotId())
+                    .isEqualTo(all.getLast());
+        }
+    }
+
     private void setWindow(int size) {
         table.updateProperties()
                 .set("waybill.history.window", "" + size)
@@ -148,11 +177,6 @@ class LastFileTest extends OnOneTable {
     }
 
     private TableMetadata newestInFolder() {
-        return TableMetadataParser.read(
-                catalog.io,
-                catalog.files.stream()
-                        .filter(file -> file.endsWith(".metadata.json"))
-                        .max(Comparator.comparingLong(MetadataFiles::numberOf))
-                        .orElseThrow());
+        return TableMetadataParser.read(catalog.io, catalog.newestMetadataFile());
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stale or partial metadata file is registered only by a caller who accepts the loss. */
 class LossyRegisterTest extends OnOneTable {
@@ -171,6 +173,32 @@ class LossyRegisterTest extends OnOneTable {
         }));
 
         assertRefused(register(slow, NAME.name(), file, Map.of()), STALE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No file is compared with a dropped table while another with its UUID is live",
+            withExceptions = AssertionError.class)
+    void anEarlierFileDoesNotTakeItsTablesPlaceBesideACopy() {
+        append(1);
+        String earlier = currentFile();
+        checkState(register("copy", earlier).status() == 200);
+        append(3);
+        checkState(call(Operation.DROP_TABLE, "").status() == 204);
+
+        assertRefused(register(NAME.name(), earlier), STALE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A purge leaves no last file, and no file is compared with a purged table",
+            withExceptions = AssertionError.class)
+    void aFileThatLacksAppendsDoesNotTakeAPurgedTablesPlace() {
+        append(3);
+        String listed = catalog.newestMetadataFile();
+        checkState(get(Operation.DROP_TABLE, Map.of("purgeRequested", "true")).status() == 204);
+
+        assertRefused(register(NAME.name(), listed), STALE);
     }
 
     private static void assertRefused(Reply reply, String why) {

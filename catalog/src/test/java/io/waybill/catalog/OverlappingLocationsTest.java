@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.catalog.TestCatalog.metadata;
 import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +9,13 @@ import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An engine's orphan-file clean-up deletes all under a table's location that the table does not name. */
 class OverlappingLocationsTest {
@@ -109,6 +113,37 @@ class OverlappingLocationsTest {
         }));
 
         assertRefused(slow.handle(catalog.request(Operation.CREATE_TABLE, "", creation("second", "depot/inner", ""))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The former locations of a table that comes back are not compared",
+            withExceptions = AssertionError.class)
+    void aMovedTableCannotComeBackWithItsFilesInAnothersLocation() {
+        metadata(create("first", "depot", ""));
+        Table first = catalog.table("first", "writer");
+        first.newFastAppend().appendFile(Lake.file(first)).commit();
+        checkState(move("first", "dock").status() == 200);
+        checkState(catalog.send(Operation.DROP_TABLE, "first", "").status() == 204);
+        checkState(create("second", "depot", "").status() == 200);
+
+        assertRefused(catalog.send(Operation.UNDROP_TABLE, "first", ""));
+    }
+
+    @Test
+    @ExpectedToFail(value = "An undrop takes every overlap for a new one", withExceptions = AssertionError.class)
+    void aTableComesBackThoughAnotherNamedItsFileBeforeTheDrop() {
+        metadata(create("first", "depot", ""));
+        metadata(create("second", "yard", ""));
+        Table first = catalog.table("first", "writer");
+        DataFile shared = Lake.file(first);
+        first.newFastAppend().appendFile(shared).commit();
+        catalog.table("second", "writer").newFastAppend().appendFile(shared).commit();
+        checkState(catalog.send(Operation.DROP_TABLE, "first", "").status() == 204);
+
+        Reply reply = catalog.send(Operation.UNDROP_TABLE, "first", "");
+
+        assertThat(reply.status()).as(text(reply)).isBetween(200, 204);
     }
 
     private static void assertRefused(Reply reply) {

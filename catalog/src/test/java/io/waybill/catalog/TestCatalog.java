@@ -16,6 +16,7 @@ import io.waybill.tables.state.MetadataFiles;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -295,6 +296,21 @@ final class TestCatalog {
 
     long metadataFiles() {
         return files.stream().filter(file -> file.endsWith(".metadata.json")).count();
+    }
+
+    /** The file that Trino's register_table would pick, if the catalog has had only one table. */
+    String newestMetadataFile() {
+        return files.stream()
+                .filter(file -> file.endsWith(".metadata.json"))
+                .max(Comparator.comparingLong(MetadataFiles::numberOf))
+                .orElseThrow();
+    }
+
+    Reply register(String name, String file) {
+        return send(
+                Operation.REGISTER_TABLE,
+                "",
+                "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(name, file));
     }
 
     String touch() {
