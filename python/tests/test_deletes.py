@@ -80,18 +80,35 @@ def test_a_delete_spares_a_file_whose_writer_counted_its_nan(cluster: Cluster, n
     assert ids(table) == [1]
 
 
+def table_of_sizes(cluster: Cluster, name: str) -> Table:
+    schema = pa.schema({"id": pa.int64(), "size": pa.struct([pa.field("kg", pa.int64(), nullable=False)])})
+    table = WaybillCatalog("ours", uri=cluster.uris[0]).create_table(name, schema)
+    table.append(pa.table({"id": [1, 2, 3], "size": [{"kg": 1}, {"kg": 3}, None]}, schema))
+    return table
+
+
 @pytest.mark.parametrize("condition", ["size.kg != 1", "size.kg is not null"])
 def test_a_delete_by_a_required_member_of_an_optional_struct_is_refused(
     cluster: Cluster, name: str, condition: str
 ) -> None:
-    schema = pa.schema({"id": pa.int64(), "size": pa.struct([pa.field("kg", pa.int64(), nullable=False)])})
-    table = WaybillCatalog("ours", uri=cluster.uris[0]).create_table(name, schema)
-    table.append(pa.table({"id": [1, 2, 3], "size": [{"kg": 1}, {"kg": 3}, None]}, schema))
+    table = table_of_sizes(cluster, name)
 
     with pytest.raises(ValueError, match="Make it optional"):
         table.delete(condition)
 
     assert ids(table.refresh()) == [1, 2, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError, reason="Every filter on such a member is refused")
+@pytest.mark.parametrize(("condition", "left"), [("size.kg = 1", [2, 3]), ("size.kg > 2", [1, 3])])
+def test_a_delete_may_compare_a_required_member_of_an_optional_struct(
+    cluster: Cluster, name: str, condition: str, left: list[int]
+) -> None:
+    table = table_of_sizes(cluster, name)
+
+    table.delete(condition)
+
+    assert ids(table) == left
 
 
 @pytest.mark.parametrize("metrics", ["full", "none"])

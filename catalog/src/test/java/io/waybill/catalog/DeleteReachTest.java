@@ -16,11 +16,13 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rewrite takes rows out of a delete's reach, whichever of the two lands first. The table starts with ids 1 to 10. */
 class DeleteReachTest {
@@ -162,6 +164,67 @@ class DeleteReachTest {
         table.newRowDelta().addDeletes(catalog.newDeletes(old, false, 2)).commit();
 
         Lake.assertHolds(table);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A dynamic overwrite does not count as a move", withExceptions = AssertionError.class)
+    void noDeleteMissesRowsThatADynamicOverwriteMoved() {
+        table.updateSpec().removeField("part").commit();
+        DataFile moved = file(table.spec());
+        table.newReplacePartitions().addFile(moved).commit();
+
+        assertDeleteIsRefusedOrReaches(moved);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A snapshot without a parent removes no files", withExceptions = AssertionError.class)
+    void noDeleteMissesRowsThatAReplaceMoved() {
+        TableMetadata before = catalog.load("t");
+        PartitionSpec finer = PartitionSpec.builderFor(before.schema())
+                .identity("part")
+                .bucket("id", 1)
+                .build();
+        TableMetadata emptied =
+                before.buildReplacement(before.schema(), finer, before.sortOrder(), before.location(), Map.of());
+        DataFile moved = file(emptied.spec());
+        Prepared filled = new Prepared(emptied, table.io())
+                .then(it -> it.newAppend().appendFile(moved).commit());
+        TestCatalog.metadata(send(Prepared.request(null, before, filled.current())));
+
+        assertDeleteIsRefusedOrReaches(moved);
+    }
+
+    /** A move that an earlier release landed lacks the same record. */
+    @Test
+    @ExpectedToFail(value = "Only a commit to this catalog records a move", withExceptions = AssertionError.class)
+    void noDeleteMissesRowsThatMovedBeforeARegister() {
+        DataFile moved = file(evolve());
+        rewrite(table, start, old, moved).commit();
+        ObjectNode last = (ObjectNode) TestCatalog.json(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
+        TestCatalog.metadata(catalog.send(
+                Operation.REGISTER_TABLE,
+                "t",
+                last.retain("metadata-location").put("name", "t").toString()));
+
+        assertDeleteIsRefusedOrReaches(moved);
+    }
+
+    private void assertDeleteIsRefusedOrReaches(DataFile moved) {
+        table.refresh();
+        Reply reply = send(Prepared.of(
+                        table,
+                        it -> it.newRowDelta()
+                                .addDeletes(deleteOf(7, TestCatalog.SPEC))
+                                .commit())
+                .request());
+
+        if (reply.status() == 200) {
+            assertThat(deletesOf(moved))
+                    .as("the deletes that reach the moved rows")
+                    .hasSize(1);
+        } else {
+            assertThat(TestCatalog.text(reply)).contains(Checks.FAILED);
+        }
     }
 
     private Reply compactBesideADelete(Route route, DataFile output) {

@@ -195,6 +195,27 @@ class ReadableSchemasTest extends OnOneTable {
         assertMisreads(commit(Prepared.append(table, opaque)));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Only the schemas that remain are asked for a dropped column's types",
+            withExceptions = AssertionError.class)
+    void aStaleAppendBringsNoNarrowerTypeBackOnceTheWiderSchemaIsRemoved() {
+        long first = fill("int");
+        table.manageSnapshots().createTag("launch", first).commit();
+        int narrow = table.schema().schemaId();
+        fill("long");
+        table.updateSchema().deleteColumn("v").commit();
+        land(Prepared.append(table, file(table)));
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanExpiredMetadata(true)
+                .commit();
+
+        assertLands(call(Operation.APPEND, appendOf(file(table)).put("schema-id", narrow)));
+
+        assertThat(table.currentSnapshot().schemaId()).isNotEqualTo(narrow);
+    }
+
     /** Gives the table a column of this type, and a row. Returns the snapshot. */
     private long fill(String type) {
         assertLands(retype(type, _ -> {}));

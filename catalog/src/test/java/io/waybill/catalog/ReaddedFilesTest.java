@@ -8,8 +8,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.Test;
@@ -183,6 +188,56 @@ class ReaddedFilesTest extends OnOneTable {
         assertThat(table.newScan().planFiles())
                 .map(task -> task.file().location())
                 .isSubsetOf(catalog.files);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The resend removes the snapshot that was spared", withExceptions = AssertionError.class)
+    void aLargeExpiryThatIsResentWithoutAKeyKeepsIt() {
+        readded = file(table);
+        DataFile last = file(table);
+        table.newAppend().appendFile(readded).appendFile(last).commit();
+        for (int i = 0; i < 260; i++) {
+            DataFile next = file(table);
+            table.newOverwrite().deleteFile(last).addFile(next).commit();
+            last = next;
+        }
+        table.newDelete().deleteFile(readded).commit();
+        addAgain();
+
+        resending().expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        assertThat(catalog.io.fileExists(readded.location()))
+                .as("the live file exists")
+                .isTrue();
+    }
+
+    /** The table in a library before 1.11, which has no keys, when each commit's first reply is a 503. */
+    private Table resending() {
+        return new BaseTable(
+                new Operations(catalog.load(NAME.name()), catalog.io) {
+                    @Override
+                    public TableMetadata refresh() {
+                        return current;
+                    }
+
+                    @Override
+                    public void commit(TableMetadata base, TableMetadata changed) {
+                        ObjectNode request = Prepared.request(NAME, base, changed);
+                        sendWithoutAKey(request);
+                        current = sendWithoutAKey(request);
+                    }
+                },
+                NAME.name());
+    }
+
+    private TableMetadata sendWithoutAKey(ObjectNode request) {
+        return TestCatalog.metadata(catalog.owner.handle(new Request(
+                Operation.COMMIT_TABLE,
+                NAME.namespace(),
+                NAME.name(),
+                Map.of("library", IcebergBuild.fullVersion()),
+                request.toString().getBytes(UTF_8),
+                catalog.caller("expirer", null, null))));
     }
 
     private void addAndDeleteBoth() {

@@ -193,6 +193,17 @@ class SecondNamesTest extends OnOneTable {
         Lake.assertHolds(table, live);
     }
 
+    /** Spark's add_files chooses the spelling itself, so its user cannot give the first name. */
+    @Test
+    @ExpectedToFail(value = "The refusal offers only the first name", withExceptions = AssertionError.class)
+    void aWriterThatCannotRespellADeletedFileIsToldToCopyIt() {
+        addAndDelete(file);
+
+        Reply reply = commit(Prepared.append(table, spelled("s3a", file)));
+
+        assertThat(TestCatalog.text(reply)).containsIgnoringCase("copy");
+    }
+
     private void addAndDelete(DataFile named) {
         land(Prepared.append(table, named));
         table.newDelete().deleteFile(named).commit();

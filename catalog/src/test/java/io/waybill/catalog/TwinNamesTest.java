@@ -3,9 +3,14 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.names.Managed;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -14,8 +19,10 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** MinIO takes {@code s3://bucket//key} for {@code s3://bucket/key}, in a warehouse that is a whole bucket. */
 class TwinNamesTest {
@@ -25,9 +32,7 @@ class TwinNamesTest {
 
     @BeforeEach
     void serveTheWholeBucket() {
-        Settings settings = new Settings(List.of(catalog.warehouse, BUCKET), true, 64 << 20, 1000);
-        catalog.owner = new Catalog(
-                catalog.ledger, catalog.io, settings, Platform.system(), request -> catalog.owner.handle(request));
+        serve(catalog.warehouse, BUCKET);
     }
 
     @Test
@@ -52,12 +57,7 @@ class TwinNamesTest {
         addAndDelete(table, file);
         addAndDelete(witness, unreached);
         if (inItsOwnTable) {
-            // As an earlier release would have let it in.
-            table.newFastAppend().appendFile(Lake.file(table)).commit();
-            AvroEdits.edit(
-                    catalog.io,
-                    table.currentSnapshot().allManifests(catalog.io).getFirst().path(),
-                    entries -> ((GenericRecord) entries.getFirst().get("data_file")).put("file_path", twin.location()));
+            addAsAnEarlierRelease(table, twin.location());
         } else {
             String directory = twin.location().substring(0, twin.location().lastIndexOf('/'));
             catalog.create("borrower", PartitionSpec.unpartitioned(), Map.of("write.data.path", directory))
@@ -66,12 +66,70 @@ class TwinNamesTest {
                     .commit();
         }
 
+        collect();
+
+        assertThat(catalog.files).doesNotContain(unreached.location()).contains(file.location());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The collector looks for only one surplus slash", withExceptions = AssertionError.class)
+    void theCollectorSparesAFileThatIsLiveWithThreeSlashes() {
+        assertSparedUnder(name -> name.replace(BUCKET, BUCKET + "//"));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a commit resolves links", withExceptions = AssertionError.class)
+    void theCollectorSparesAFileThatIsLiveThroughALink(@TempDir Path lake) throws IOException {
+        Path link = Files.createSymbolicLink(lake.resolve("latest"), lake);
+        serve(lake.toString());
+
+        assertSparedUnder(name -> link.resolve(lake.relativize(onDisk(name))).toString());
+    }
+
+    private void assertSparedUnder(UnaryOperator<String> secondName) {
+        Table table = managed("lender");
+        DataFile file = Lake.file(table);
+        addAndDelete(table, file);
+        addAsAnEarlierRelease(table, secondName.apply(file.location()));
+
+        collect();
+
+        assertThat(catalog.io.fileExists(file.location()))
+                .as("the live file exists")
+                .isTrue();
+    }
+
+    /** The test's storage is in memory, but links are resolved on disk. */
+    private static Path onDisk(String name) {
+        try {
+            Files.createDirectories(Path.of(name).getParent());
+            return Files.createFile(Path.of(name));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** No commit can give a second name now, so this edits a manifest that has landed. */
+    private void addAsAnEarlierRelease(Table table, String name) {
+        catalog.io.addFile(name, new byte[1]);
+        table.newFastAppend().appendFile(Lake.file(table)).commit();
+        AvroEdits.edit(
+                catalog.io,
+                table.currentSnapshot().allManifests(catalog.io).getFirst().path(),
+                entries -> ((GenericRecord) entries.getFirst().get("data_file")).put("file_path", name));
+    }
+
+    private void collect() {
         for (int day = 0; day < 15; day++) {
             catalog.advance(Duration.ofHours(26));
             catalog.owner.sweep(_ -> true);
         }
+    }
 
-        assertThat(catalog.files).doesNotContain(unreached.location()).contains(file.location());
+    private void serve(String... roots) {
+        Settings settings = new Settings(List.of(roots), true, 64 << 20, 1000);
+        catalog.owner = new Catalog(
+                catalog.ledger, catalog.io, settings, Platform.system(), request -> catalog.owner.handle(request));
     }
 
     private Table managed(String name) {
