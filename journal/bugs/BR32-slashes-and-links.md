@@ -11,3 +11,5 @@
   changed. The collector hashes each candidate's twin too. None of this was timed. No stored hash or key changed.
 - **Left:** names through a link, or with three or more slashes after the bucket, that a table holds already or brings by a register. So are two links to one place outside the
   warehouse, links to manifests, and links under `check-data-files=false`.
+- **Open,** rank 2: the collector deletes a file that is live under such a name. `TwinNamesTest.theCollectorSparesAFileThatIsLiveThroughALink` and `theCollectorSparesAFileThatIsLiveWithThreeSlashes`
+  are expected to fail, and pass with the plain name. The fix left to try is to have the collector count each live name's identity and real path as live too.
