@@ -5,6 +5,7 @@ import static io.waybill.ledger.raft.TestCluster.bytes;
 import static io.waybill.ledger.raft.TestCluster.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.Messenger.Kind;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.net.PacketFilter;
@@ -68,6 +69,29 @@ class PartialCutTest {
         cut(follower, lost, 1400);
 
         assertServiceFrom(cluster.others(follower), follower);
+    }
+
+    /** A new connection to a distant peer needs a handshake and TCP's slow start, which take several round trips. */
+    @Test
+    void aCutEndsThoughAnEchoTakesThreeSeconds() {
+        start(3);
+        String leader = cluster.leader();
+        String follower = cluster.others(leader).getFirst();
+        cut(follower, Lost.ON_ITS_CONNECTIONS, 9000);
+        await().until(() -> lacksEchoesFrom(follower, leader));
+
+        filters = caller -> (callee, outgoing, bytes) -> {
+            if (caller.equals(follower) && callee.equals(leader) && outgoing && bytes > 9000) {
+                Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(3));
+            }
+            return true;
+        };
+
+        await().until(() -> cluster.node(follower).status().ready());
+    }
+
+    private boolean lacksEchoesFrom(String node, String peer) {
+        return String.valueOf(cluster.node(node).status().problem()).matches(".*get through.*" + peer + ".*");
     }
 
     /** Its heartbeats reach a majority: one sound follower, and one that has nobody else and gets no entries. */

@@ -96,9 +96,12 @@ final class Echoes {
         return due;
     }
 
-    /** A further try has to connect first. */
+    /**
+     * A further try has to connect first. Two short ones find a cut quickly. Those that may end it wait longer, since a
+     * handshake and TCP's slow start both ways can take a distant peer nine round trips.
+     */
     private synchronized Duration patience() {
-        return network.longestSilence().multipliedBy(failures == 0 ? 1 : 2);
+        return network.longestSilence().multipliedBy(failures < 2 ? failures + 1 : 5);
     }
 
     private synchronized void end(long sentAt, byte @Nullable [] answer) {
