@@ -10,6 +10,7 @@ import io.waybill.cli.LocalCluster;
 import io.waybill.client.WaybillCatalog;
 import io.waybill.client.transport.Answer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URLDecoder;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ class KeysOfALoadTest {
     private static final TableIdentifier REBUILT = TableIdentifier.of("n", "rebuilt");
 
     private final AtomicBoolean swapped = new AtomicBoolean();
-    private final HttpServer sts = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    private final HttpServer sts = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
 
     KeysOfALoadTest() throws IOException {
         sts.createContext("/", KeysOfALoadTest::assumeRole);

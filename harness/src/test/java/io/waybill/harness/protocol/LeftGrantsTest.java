@@ -216,15 +216,15 @@ class LeftGrantsTest {
     void aRefusedTransactionEndsNone() {
         create("z");
         free("drop");
+        String creation = Bodies.stagedCreate(cluster.dir.resolve("warehouse").toString());
         String transaction = """
                 {"table-changes": [
                   {"identifier": {"namespace": ["%1$s"], "name": "t"}, %2$s,
                   {"identifier": {"namespace": ["%1$s"], "name": "z"}, "updates": [],
-                   "requirements": [{"type": "assert-current-schema-id", "current-schema-id": 7}]}]}""";
-        String creation = Bodies.stagedCreate(cluster.dir.resolve("warehouse").toString());
+                   "requirements": [{"type": "assert-current-schema-id", "current-schema-id": 7}]}]}""".formatted(team, creation.substring(1));
 
         Rest.Answer refusal =
-                asAdmin().post("/v1/transactions/commit", transaction.formatted(team, creation.substring(1)));
+                asAdmin().post("/v1/transactions/commit", transaction);
         checkState(refusal.status() == 409, refusal.text());
         checkState(asAdmin().post(path("tables") + "/undrop", "").status() < 300);
 
