@@ -223,8 +223,7 @@ class LeftGrantsTest {
                   {"identifier": {"namespace": ["%1$s"], "name": "z"}, "updates": [],
                    "requirements": [{"type": "assert-current-schema-id", "current-schema-id": 7}]}]}""".formatted(team, creation.substring(1));
 
-        Rest.Answer refusal =
-                asAdmin().post("/v1/transactions/commit", transaction);
+        Rest.Answer refusal = asAdmin().post("/v1/transactions/commit", transaction);
         checkState(refusal.status() == 409, refusal.text());
         checkState(asAdmin().post(path("tables") + "/undrop", "").status() < 300);
 
