@@ -6,3 +6,5 @@
 - **Fix:** from the third try on, an echo may take five timeouts. A cut is still found after three.
 - **Test:** `PartialCutTest.aCutEndsThoughAnEchoTakesThreeSeconds`, which failed before.
 - **Cost:** a cut can outlast its cause by up to five timeouts, where it was two. Not measured.
+- **Still open,** rank 3: in one rerun of the tester's case the voter served again and no append failed, but it was taken for cut once more within 20 s, for about 4 s. Two slow echoes in a row still look like a cut.
+  Left to try: count an echo as alive while its bytes arrive. `aNodeWithSlowEchoesStaysReady` is expected to fail.

@@ -18,3 +18,14 @@
   - A rollback within a branch's history can reach nulls that were deleted before the user required the column.
 
   No fix for either was tried, for lack of time. Columns that became required under an earlier release, or before a register, are not remembered.
+
+## What the fix's tester found
+
+The tester was a model, with real Spark.
+
+- **A table without a main branch** kept a null on a side branch across the replace, and a fast-forward then published it. `BranchSchemas` knew a replace by its discarding main. It now assumes one where there is no main,
+  which also refuses `requireColumn` on such a table. `aReplaceLeavesNoOldRowsUnderABranchOfATableWithoutMain` failed before.
+- **Open, rank 1: our client does not protect a Spark stream** that writes ORC or Avro. The stream keeps its old schema, but its table object is fresh at each batch. This is the first open case by another route.
+  Left to try: refuse a new file whose manifest entry counts nulls in such a column, and read the schemas of ORC and Avro files.
+- **Open, rank 3, and new with the fix: rows without nulls get 400** if their snapshot names the older schema and is on no branch. That is so for an append through a stale stock PyIceberg object, and for the undoing of a rollback.
+  Left to try: judge a new snapshot by its footers alone. `aRollbackOfRowsThatWereVouchedForCanBeUndone` is expected to fail.

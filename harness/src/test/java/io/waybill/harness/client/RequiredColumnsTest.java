@@ -3,6 +3,7 @@ package io.waybill.harness.client;
 import static io.waybill.catalog.Lake.assertHolds;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -102,6 +103,27 @@ class RequiredColumnsTest extends OnACluster {
         observed.manageSnapshots().removeBranch("side").commit();
         replace(REQUIRED);
         assertHolds(observed);
+    }
+
+    @Test
+    void aReplaceLeavesNoOldRowsUnderABranchOfATableWithoutMain() {
+        observed.newAppend()
+                .appendFile(write(FileFormat.PARQUET, null))
+                .toBranch("audit")
+                .commit();
+
+        assertRefused(() -> replace(REQUIRED));
+    }
+
+    @Test
+    @ExpectedToFail("A snapshot that is on no branch is judged by its schema alone")
+    void aRollbackOfRowsThatWereVouchedForCanBeUndone() {
+        long first = append(write(FileFormat.PARQUET, 5));
+        long second = append(write(FileFormat.PARQUET, 6));
+        requireInPlace();
+        goBackTo(first);
+
+        assertThatCode(() -> goBackTo(second)).doesNotThrowAnyException();
     }
 
     @Test

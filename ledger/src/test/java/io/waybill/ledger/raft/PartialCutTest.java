@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts that let heartbeats through. Each lasts until the test ends it. */
 class PartialCutTest {
@@ -71,9 +72,27 @@ class PartialCutTest {
         assertServiceFrom(cluster.others(follower), follower);
     }
 
-    /** A new connection to a distant peer needs a handshake and TCP's slow start, which take several round trips. */
     @Test
     void aCutEndsThoughAnEchoTakesThreeSeconds() {
+        String follower = slowAfterACut();
+
+        await().until(() -> cluster.node(follower).status().ready());
+    }
+
+    @Test
+    @ExpectedToFail("Two slow echoes in a row are taken for a cut")
+    void aNodeWithSlowEchoesStaysReady() throws InterruptedException {
+        String follower = slowAfterACut();
+        await().until(() -> cluster.node(follower).status().ready());
+
+        for (int look = 0; look < 1200; look++) {
+            assertThat(cluster.node(follower).status().ready()).isTrue();
+            Thread.sleep(50);
+        }
+    }
+
+    /** A new connection to a distant peer needs a handshake and TCP's slow start, which take several round trips. */
+    private String slowAfterACut() {
         start(3);
         String leader = cluster.leader();
         String follower = cluster.others(leader).getFirst();
@@ -86,8 +105,7 @@ class PartialCutTest {
             }
             return true;
         };
-
-        await().until(() -> cluster.node(follower).status().ready());
+        return follower;
     }
 
     private boolean lacksEchoesFrom(String node, String peer) {

@@ -78,7 +78,7 @@ public final class BranchSchemas {
                 .collect(Collectors.toSet());
         Optional<Integer> unfilled = Promotions.unfilled(Promotions.nullsOf(named), current)
                 .filter(id -> newlyRequired.contains(id)
-                        ? !isNew(head, draft) && discardsMain(draft)
+                        ? !isNew(head, draft) && mayBeAReplace(draft)
                         : !wasOnABranch(head, draft))
                 .findFirst();
         if (unfilled.isPresent() && hasRows(draft.lineage(), head, parents)) {
@@ -88,9 +88,10 @@ public final class BranchSchemas {
         }
     }
 
-    private static boolean discardsMain(Draft draft) {
+    /** Without a main branch, a replace looks like any change of schema. */
+    private static boolean mayBeAReplace(Draft draft) {
         SnapshotRef old = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
-        return old != null && !leadsTo(old.snapshotId(), draft.headOf(SnapshotRef.MAIN_BRANCH), draft.lineage());
+        return old == null || !leadsTo(old.snapshotId(), draft.headOf(SnapshotRef.MAIN_BRANCH), draft.lineage());
     }
 
     private static boolean wasOnABranch(SnapshotInfo snapshot, Draft draft) {
