@@ -157,9 +157,12 @@ class ExpiringRerunsTest extends OnOneTable {
 
     @Test
     void aRerunThatMayHaveCopiedTheFirstsRowsIsNotApplied() {
-        assertThat(commit(copyingRerun()))
-                .satisfiesAnyOf(
-                        reply -> assertThat(reply.status()).isEqualTo(422), _ -> Lake.assertHolds(table, first));
+        int status = commit(copyingRerun()).status();
+
+        assertThat(status).isIn(200, 422);
+        if (status == 200) {
+            Lake.assertHolds(table, first);
+        }
     }
 
     @Test

@@ -44,9 +44,17 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @CsvSource({"60, 1", "15, 8", "10, 15", "10, 60"})
-    void aWriterThatNeedsTooLongOrFallsBehindWastesNoTurn(int lists, int morePerSecond) {
+    @CsvSource({"60, 1", "10, 15", "10, 60"})
+    void aWriterThatNeedsTooLongOrFallsBehindStallsNobody(int lists, int morePerSecond) {
         Statement overwrite = new Statement(lists, morePerSecond);
+
+        assertThat(overwrite.commit()).isEqualTo(GAVE_UP);
+        assertThat(overwrite.turnsGiven).isZero();
+    }
+
+    @Test
+    void aWriterThatFallsBehindWastesNoTurn() {
+        Statement overwrite = new Statement(15, 8);
 
         int turnsUsed = overwrite.commit() == GAVE_UP ? 0 : 1;
 
