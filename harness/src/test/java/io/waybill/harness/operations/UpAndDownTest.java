@@ -60,9 +60,9 @@ class UpAndDownTest {
         assertThat(waybill("up", "--dir", dir, "--port", ports.first() + 1).error())
                 .contains("was made with --port");
 
+        assertThat(clusterJson().findValues("pid")).hasSize(5).allMatch(this::runsInCluster);
         waybill("down", "--dir", dir).output();
-        assertThat(clusterJson().findValues("pid"))
-                .noneMatch(pid -> ProcessHandle.of(pid.asLong()).isPresent());
+        assertThat(clusterJson().findValues("pid")).noneMatch(this::runsInCluster);
         waybill("up", "--dir", dir, "--detach").output();
         try (RESTCatalog catalog = connect()) {
             assertThat(catalog.listNamespaces()).containsExactly(Namespace.of("kept"));
@@ -196,6 +196,14 @@ class UpAndDownTest {
         parent.kill();
 
         await().atMost(Duration.ofMinutes(1)).until(() -> children.stream().noneMatch(LocalService::isRunning));
+    }
+
+    /** A process that has ended keeps its id until it is reaped, and another may then get it. */
+    private boolean runsInCluster(JsonNode pid) {
+        return ProcessHandle.of(pid.asLong())
+                .flatMap(process -> process.info().commandLine())
+                .filter(line -> line.contains(dir.toString()))
+                .isPresent();
     }
 
     private JsonNode clusterJson() throws IOException {
