@@ -21,6 +21,18 @@ A register took any file for the table. The one exception was a window's file ov
 A later file may lack a head because it has expired there. So a missing head counts only if the file has not reached its sequence number, or has given that number to another snapshot.
 On format 1 the times decide. A fork that has also expired that number passes, and so does a file that lacks only a change of the definition or of a ref.
 
+## Files that were never the table
+
+A commit that fails, or that a restore undoes, leaves its metadata file in the folder. It can have the highest number and every head.
+
+| Option | Verdict |
+| --- | --- |
+| Delete such files at the drop | They are what recovers the commits that a restore lost |
+| Skip versions past them | Owners and receipts rely on each version following the last |
+| Outnumber every file in the folder | The drop of an old copy, or of an imported table, would hide the original's newest file |
+| **Outnumber those that the catalog wrote for this table** | Chosen. Only the file's name skips, and a row keeps it for replays. It protects other catalogs too. A cluster that has yet to take over does not, since it may be a drill |
+| **Refuse a file past a dropped table's last** | Chosen too, for a purge, a late upload, a listing that fails or is cut off, and a drop by an earlier release |
+
 ## The way past it
 
 A window's file may be all that is left of a lost cluster, and registering an earlier file is a common repair. Editing the marker out of a gzipped file by hand was the

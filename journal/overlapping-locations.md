@@ -10,7 +10,7 @@ No change may put a directory of one live table inside the location of another. 
 | Question | Answer | Why |
 | --- | --- | --- |
 | Any overlap of any two directories? | No, only with a *location* | Iceberg's layout for object stores gives many tables one `write.data.path`, and clean-ups do not list that by default |
-| Former directories? | They count for the other table | A moved table's files stay where they were |
+| Former directories? | They count for the other table, and for one that is undropped or registered | A moved table's files stay where they were |
 | Dropped tables? | They do not count | Drop and create at one place is common. So the undrop is checked instead |
 | A registered copy? | Allowed | It has the same UUID, and a copy at another location cannot exist |
 | Overlaps that exist already? | They stay, and those tables take any commit | Refusing would stop working tables at the upgrade and save no file |

@@ -4,6 +4,6 @@
 - **Showed:** append once, and register that version's file as a copy. Append three more times, drop the table, and register the same file under its name.
   That got 200, with one of four files. So it did if the copy was purged after the drop.
 - **Cause:** `Dropped.lastToGo` returns nothing while a table with that UUID is live, or if the last to go was purged.
-- **Open,** rank 2. No fix has been tried.
-- **Suggested fix:** also compare the file with the table of that UUID which last had the name being registered.
-- **Test:** `LossyRegisterTest.anEarlierFileDoesNotTakeItsTablesPlaceBesideACopy`, expected to fail.
+- **Fix:** a file also takes the place of the table with its UUID that last had the name.
+- **Test:** `LossyRegisterTest.anEarlierFileDoesNotTakeItsTablesPlaceBesideACopy`.
+- **Cost:** to give a fork the name of its dropped original takes `accept-loss=true`.

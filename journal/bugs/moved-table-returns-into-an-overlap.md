@@ -4,6 +4,6 @@
 - **Showed:** append to a table, move it, drop it, and create another at its former location. Both an undrop and a register of the first passed.
   An orphan-file clean-up of the second would delete its live file. None was run.
 - **Cause:** `Overlaps.place` counts former directories only for the other table.
-- **Open,** rank 2. No fix has been tried.
-- **Suggested fix:** for a table that was not live, also search around its former locations. Leave out directories in which it only names files, or [more undrops are refused](undrop-refused-for-an-old-overlap.md).
-- **Test:** `OverlappingLocationsTest.aMovedTableCannotComeBackWithItsFilesInAnothersLocation`, expected to fail.
+- **Fix:** a table that comes back counts with the directories in which its copies here have files, and with those of its manifest lists, up to the shortest 100.
+- **Test:** `OverlappingLocationsTest.aMovedTableCannotComeBackWithItsFilesInAnothersLocation`.
+- **Cost:** the register of a foreign table whose lists lie in another table's location needs `waybill.shared-location.enabled`.

@@ -4,6 +4,5 @@
 - **Showed:** append three times, pause storage, send a rollback to the first snapshot, kill the node a second later, and resume storage. A load shows that the rollback did not land.
   Drop the table without a purge: the rollback's resend gets 404. A register of the newest file in the folder then got 200, and the table had lost two of its three files.
 - **Cause:** `Drops` writes no file if the head has a whole one, so the failed commit's file stays the newest. It has every head, so `Predecessors` passes it.
-- **Open,** rank 2. No fix has been tried.
-- **Suggested fix:** the same as for [a restore's undone history](register-brings-back-undone-history.md).
-- **Test:** `LastFileTest.aRollbackThatFailedDoesNotLandByADropAndARegister`, expected to fail.
+- **Fix:** [a table's last file outnumbers the others, and a register refuses one past it](../lossy-registers.md#files-that-were-never-the-table).
+- **Test:** `LastFileTest.aRollbackThatFailedDoesNotLandByADropAndARegister` and `theLastFileOutnumbersThoseOfFailedAndUndoneCommits`.

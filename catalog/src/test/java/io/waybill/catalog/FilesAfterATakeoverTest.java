@@ -104,9 +104,6 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The undone history's metadata files stay in the folder, with the highest numbers",
-            withExceptions = AssertionError.class)
     void aDropAndARegisterDoNotBringBackWhatARestoreUndid() {
         Cluster old = warehouse.found(LONG);
         Path backup = old.save();

@@ -18,6 +18,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -136,12 +137,41 @@ class LastFileTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A drop writes no file if the head has one, so a failed commit's is the newest",
-            withExceptions = AssertionError.class)
     void aRollbackThatFailedDoesNotLandByADropAndARegister() {
         List<Long> all = append(3);
         table.refresh();
+        failARollbackTo(all.getFirst());
+        checkState(call(Operation.DROP_TABLE, "").status() == 204);
+
+        Reply reply = catalog.register(NAME.name(), catalog.newestMetadataFile());
+
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(TestCatalog.text(reply)).contains("a commit that failed");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DROP_TABLE", "UNREGISTER_TABLE"})
+    void theLastFileOutnumbersThoseOfFailedAndUndoneCommits(Operation leave) {
+        List<Long> all = append(3);
+        table.refresh();
+        failARollbackTo(all.getFirst());
+        catalog.files.add(catalog.newestMetadataFile().replaceFirst("/metadata/\\d+", "/metadata/00070"));
+        catalog.files.add(table.location() + "/metadata/00090-of-a-copy.metadata.json");
+        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
+        Request request = catalog.request(leave, NAME.name(), "");
+
+        String reply = TestCatalog.text(catalog.owner.handle(request));
+
+        catalog.files.removeIf(file -> file.contains("of-a-copy"));
+        assertThat(catalog.newestMetadataFile()).contains("/00071-");
+        assertThat(TestCatalog.text(catalog.newNode().handle(request))).isEqualTo(reply);
+        assertThat(TestCatalog.metadata(catalog.register(NAME.name(), catalog.newestMetadataFile()))
+                        .currentSnapshot()
+                        .snapshotId())
+                .isEqualTo(all.getLast());
+    }
+
+    private void failARollbackTo(long snapshotId) {
         Catalog dying = catalog.newNode(Reflection.newProxy(
                 Ledger.class,
                 (_, method, arguments) -> method.getName().equals("propose") && ((Command) arguments[0]).claim() != null
@@ -149,17 +179,8 @@ class LastFileTest extends OnOneTable {
                         : method.invoke(catalog.ledger, arguments)));
         String rollback = """
                 {"requirements": [], "updates": [
-                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}""".formatted(all.getFirst());
+                 {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %d}]}""".formatted(snapshotId);
         dying.handle(catalog.request(Operation.COMMIT_TABLE, NAME.name(), rollback));
-        checkState(catalog.load(NAME.name()).currentSnapshot().snapshotId() == all.getLast());
-        checkState(call(Operation.DROP_TABLE, "").status() == 204);
-
-        Reply reply = catalog.register(NAME.name(), catalog.newestMetadataFile());
-
-        if (reply.status() != 400) {
-            assertThat(TestCatalog.metadata(reply).currentSnapshot().snapshotId())
-                    .isEqualTo(all.getLast());
-        }
     }
 
     private void setWindow(int size) {

@@ -15,11 +15,11 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stale or partial metadata file is registered only by a caller who accepts the loss. */
 class LossyRegisterTest extends OnOneTable {
@@ -176,9 +176,6 @@ class LossyRegisterTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No file is compared with a dropped table while another with its UUID is live",
-            withExceptions = AssertionError.class)
     void anEarlierFileDoesNotTakeItsTablesPlaceBesideACopy() {
         append(1);
         String earlier = currentFile();
@@ -190,12 +187,10 @@ class LossyRegisterTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A purge leaves no last file, and no file is compared with a purged table",
-            withExceptions = AssertionError.class)
     void aFileThatLacksAppendsDoesNotTakeAPurgedTablesPlace() {
-        append(3);
+        append(6);
         String listed = catalog.newestMetadataFile();
+        checkState(TableMetadataParser.read(catalog.io, listed).snapshots().size() < 6);
         checkState(get(Operation.DROP_TABLE, Map.of("purgeRequested", "true")).status() == 204);
 
         assertRefused(register(NAME.name(), listed), STALE);

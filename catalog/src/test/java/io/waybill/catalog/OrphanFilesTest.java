@@ -3,7 +3,6 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.simulation.Reachability;
 import io.waybill.catalog.upkeep.Chore;
@@ -11,7 +10,6 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Orphans;
-import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -22,9 +20,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.FileInfo;
-import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -302,23 +297,6 @@ class OrphanFilesTest {
     }
 
     private Catalog nodeThatLists(Ledger ledger) {
-        FileIO listing = Reflection.newProxy(SupportsPrefixOperations.class, (_, method, arguments) -> {
-            try {
-                return method.getName().equals("listPrefix")
-                        ? catalog.files.stream()
-                                .filter(file -> file.startsWith((String) arguments[0]))
-                                .map(file -> new FileInfo(file, 1, writtenAtMillis.getOrDefault(file, ledger.now())))
-                                .toList()
-                        : method.invoke(catalog.io, arguments);
-            } catch (InvocationTargetException e) {
-                throw e.getCause();
-            }
-        });
-        return new Catalog(
-                ledger,
-                listing,
-                new Settings(List.of(catalog.warehouse), true, 1 << 20, 10),
-                Platform.system(),
-                catalog.owner::handle);
+        return catalog.newNodeThatLists(ledger, file -> writtenAtMillis.getOrDefault(file, ledger.now()));
     }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.DataFile;
@@ -15,7 +16,6 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An engine's orphan-file clean-up deletes all under a table's location that the table does not name. */
 class OverlappingLocationsTest {
@@ -116,22 +116,25 @@ class OverlappingLocationsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The former locations of a table that comes back are not compared",
-            withExceptions = AssertionError.class)
     void aMovedTableCannotComeBackWithItsFilesInAnothersLocation() {
         metadata(create("first", "depot", ""));
         Table first = catalog.table("first", "writer");
         first.newFastAppend().appendFile(Lake.file(first)).commit();
         checkState(move("first", "dock").status() == 200);
+        String file = catalog.load("first").metadataFileLocation();
         checkState(catalog.send(Operation.DROP_TABLE, "first", "").status() == 204);
         checkState(create("second", "depot", "").status() == 200);
 
         assertRefused(catalog.send(Operation.UNDROP_TABLE, "first", ""));
+        assertRefused(catalog.register("first", file));
+        for (int sweeps = 0; sweeps < 4; sweeps++) { // The catalog erases the table.
+            catalog.advance(Duration.ofHours(13));
+            catalog.owner.sweep(_ -> true);
+        }
+        assertRefused(catalog.register("first", file));
     }
 
     @Test
-    @ExpectedToFail(value = "An undrop takes every overlap for a new one", withExceptions = AssertionError.class)
     void aTableComesBackThoughAnotherNamedItsFileBeforeTheDrop() {
         metadata(create("first", "depot", ""));
         metadata(create("second", "yard", ""));
@@ -144,6 +147,9 @@ class OverlappingLocationsTest {
         Reply reply = catalog.send(Operation.UNDROP_TABLE, "first", "");
 
         assertThat(reply.status()).as(text(reply)).isBetween(200, 204);
+        String file = catalog.load("second").metadataFileLocation();
+        catalog.send(Operation.DROP_TABLE, "second", "");
+        assertThat(catalog.register("second", file).status()).isEqualTo(200);
     }
 
     private static void assertRefused(Reply reply) {

@@ -13,6 +13,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.Keys;
 import io.waybill.tables.state.MetadataFiles;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ContentFileParser;
@@ -47,8 +49,10 @@ import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +162,23 @@ final class TestCatalog {
     Catalog newNode(Ledger view, Function<Request, Reply> toOwner) {
         Settings settings = new Settings(List.of(warehouse), true, 64 << 20, 1000);
         return new Catalog(view, io, settings, Platform.system(), toOwner);
+    }
+
+    Catalog newNodeThatLists(Ledger view, ToLongFunction<String> writtenAtMillis) {
+        FileIO listing = Reflection.newProxy(SupportsPrefixOperations.class, (_, method, arguments) -> {
+            try {
+                return method.getName().equals("listPrefix")
+                        ? files.stream()
+                                .filter(file -> file.startsWith((String) arguments[0]))
+                                .map(file -> new FileInfo(file, 1, writtenAtMillis.applyAsLong(file)))
+                                .toList()
+                        : method.invoke(io, arguments);
+            } catch (InvocationTargetException e) {
+                throw e.getCause();
+            }
+        });
+        return new Catalog(
+                view, listing, new Settings(List.of(warehouse), true, 1 << 20, 10), Platform.system(), owner::handle);
     }
 
     /** A node whose every deletion reaches storage only after a step, which may fail it. */

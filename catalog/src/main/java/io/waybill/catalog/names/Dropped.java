@@ -40,6 +40,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
                 atMillis, last == null ? 0 : last.atMillis + 1, BackupHolds.newestMillis(transaction.uncheckedRows()));
         transaction.require(BackupHolds.noneBeginsAfter(at));
         transaction.delete(Names.key(name));
+        Overlaps.noteAtDrop(transaction, tableId);
         new FormerName(name, at, tableId).record(transaction);
         transaction.put(
                 new Dropped(name, tableId, at, purge).key(),
@@ -52,6 +53,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     public void undo(Transaction transaction) {
         transaction.delete(key());
         transaction.delete(timeKey(tableId));
+        transaction.delete(Overlaps.key(tableId));
         transaction.delete(departureKey(tableId));
     }
 
@@ -82,7 +84,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         return transaction.exists(timeKey(tableId));
     }
 
-    /** Among tables that have all been dropped, the last, unless it is to be purged. */
+    /** Among tables that have all been dropped, the last. */
     static Optional<Long> lastToGo(Rows rows, List<Long> tableIds) {
         Optional<Long> last = Optional.empty();
         long latestMillis = Long.MIN_VALUE;
@@ -91,14 +93,30 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
             if (row == null) {
                 return Optional.empty();
             }
-            Unpacker in = new Unpacker(row);
-            long atMillis = in.number();
+            long atMillis = new Unpacker(row).number();
             if (atMillis > latestMillis) {
                 latestMillis = atMillis;
-                last = in.hasMore() && in.flag() ? Optional.empty() : Optional.of(tableId);
+                last = Optional.of(tableId);
             }
         }
         return last;
+    }
+
+    /** Among some tables, the last that was dropped under a name. */
+    static Optional<Long> lastAs(Rows rows, TableIdentifier name, List<Long> tableIds) {
+        List<Long> all = new ArrayList<>();
+        scan(rows, prefix(name), drop -> all.add(drop.tableId));
+        return all.reversed().stream().filter(tableIds::contains).findFirst();
+    }
+
+    static boolean isToBePurged(Rows rows, long tableId) {
+        byte[] row = rows.get(timeKey(tableId));
+        if (row == null) {
+            return false;
+        }
+        Unpacker in = new Unpacker(row);
+        var _ = in.number();
+        return in.hasMore() && in.flag();
     }
 
     /** Whether a table was dropped over a day ago, so that its files may go at any moment. */

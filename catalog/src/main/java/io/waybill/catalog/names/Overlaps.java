@@ -1,15 +1,26 @@
 package io.waybill.catalog.names;
 
+import static java.util.Comparator.comparingInt;
+
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.RowKind;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +37,31 @@ public final class Overlaps {
 
     /** Thousands may share a write path. A table with its location there would overlap all of them, so a few will show it. */
     private static final int ENOUGH_NEIGHBOURS = 8;
+
+    /** Each costs a search and its conditions. The shortest count, since a former location is among those. */
+    private static final int MAX_FORMER_DIRECTORIES = 100;
+
+    private static final int MAX_NOTED = 1000;
+
+    /** @param former further directories in which it has files */
+    private record Extent(long tableId, Placement placement, List<String> former) {
+        static Extent of(long tableId, Placement placement, Stream<String> former) {
+            return new Extent(
+                    tableId,
+                    placement,
+                    former.distinct()
+                            .sorted(comparingInt(String::length))
+                            .limit(MAX_FORMER_DIRECTORIES)
+                            .toList());
+        }
+
+        List<String> directories() {
+            return Stream.concat(placement.territory().directories().stream(), former.stream())
+                    .map(Homes::canonical)
+                    .distinct()
+                    .toList();
+        }
+    }
 
     private final Transaction transaction;
     private final boolean byAdmin;
@@ -52,46 +88,109 @@ public final class Overlaps {
                 && before.territory().directories().equals(after.territory().directories())) {
             return;
         }
-        Set<Long> near = new HashSet<>(placed.keySet());
-        Footprint.searchInside(
-                transaction.uncheckedRows(), Homes.canonical(after.location()), transaction::require, other -> {
-                    near.add(other);
-                    return other == tableId || !newlyOverlaps(before, after, other);
-                });
-        for (String directory : after.territory().directories()) {
-            Set<Long> live = new HashSet<>();
-            Footprint.searchAround(
-                    transaction.uncheckedRows(), Homes.canonical(directory), transaction::require, other -> {
-                        near.add(other);
-                        return !isLive(other) || !live.add(other) || live.size() < ENOUGH_NEIGHBOURS;
-                    });
-        }
-        near.remove(tableId);
-        if (near.stream().anyMatch(other -> newlyOverlaps(before, after, other)) && !isAllowed(namespace, after)) {
+        place(
+                namespace,
+                new Extent(tableId, after, List.of()),
+                other -> before != null && overlaps(new Extent(tableId, before, List.of()), other));
+    }
+
+    private void place(Namespace namespace, Extent table, LongPredicate overlappedBefore) {
+        if (!overlapping(table, overlappedBefore, 1).isEmpty() && !isAllowed(namespace, table.placement)) {
             throw Refusal.badRequest(
                     ("%s would overlap another table's directories, so an orphan-file clean-up of one table would delete the other's files."
-                                    + " Give the table a directory of its own, or have an admin of the catalog set %s=true")
-                            .formatted(String.join(" or ", after.territory().directories()), ALLOWED));
+                                    + " Give each table a directory of its own, or have an admin of the catalog set %s=true")
+                            .formatted(String.join(" or ", table.directories()), ALLOWED));
         }
-        placed.put(tableId, after);
+        placed.put(table.tableId, table.placement);
+    }
+
+    /**
+     * Places a table that is undropped or registered. Its files count wherever they are, since it may have been moved. An overlap that it had
+     * when it was dropped, or that a live copy has, is not a new one.
+     *
+     * @param adopted the directories of the lists that it is registered with
+     */
+    public void bringBack(Namespace namespace, long tableId, Placement table, List<String> adopted) {
+        Rows rows = transaction.uncheckedRows();
+        List<String> former = new ArrayList<>(adopted);
+        Set<Long> known = new HashSet<>();
+        for (long copy : Uuids.tables(rows, table.uuid())) {
+            Placement earlier = Definition.placement(rows, copy);
+            byte[] noted = Dropped.isDropped(rows, copy) ? rows.get(key(copy)) : neighbours(rows, copy);
+            // Earlier releases noted nothing at a drop.
+            if (noted != null
+                    && earlier != null
+                    && earlier.territory()
+                            .directories()
+                            .equals(table.territory().directories())) {
+                former.addAll(Footprint.directories(rows, copy));
+                known.addAll(new Unpacker(noted).untilEnd(Unpacker::number));
+            }
+        }
+        place(namespace, Extent.of(tableId, table, former.stream()), known::contains);
+    }
+
+    static void noteAtDrop(Transaction transaction, long tableId) {
+        transaction.put(key(tableId), neighbours(transaction.uncheckedRows(), tableId));
+    }
+
+    /** The row with the ids of the live tables that a table overlapped when it was dropped. */
+    static byte[] key(long tableId) {
+        return RowKind.DROPPED_AT.of(tableId).tag('o').pack();
+    }
+
+    /** It sets no conditions, since a neighbour that it misses costs only a refusal. */
+    private static byte[] neighbours(Rows rows, long tableId) {
+        Packer ids = new Packer();
+        Placement table = Definition.placement(rows, tableId);
+        if (table != null) {
+            Extent extent = Extent.of(tableId, table, Footprint.directories(rows, tableId).stream());
+            new Overlaps(new Transaction(rows), false)
+                    .overlapping(extent, _ -> false, MAX_NOTED)
+                    .forEach(ids::number);
+        }
+        return ids.pack();
+    }
+
+    /** The live tables that one overlaps, up to a limit. */
+    private List<Long> overlapping(Extent table, LongPredicate ignored, int limit) {
+        Set<Long> found = new TreeSet<>();
+        LongConsumer meet = other -> {
+            if (other != table.tableId && found.size() < limit && overlaps(table, other) && !ignored.test(other)) {
+                found.add(other);
+            }
+        };
+        Footprint.searchInside(
+                transaction.uncheckedRows(),
+                Homes.canonical(table.placement.location()),
+                transaction::require,
+                other -> {
+                    meet.accept(other);
+                    return found.size() < limit;
+                });
+        Set<Long> around = new HashSet<>(placed.keySet());
+        for (String directory : table.directories()) {
+            Set<Long> live = new HashSet<>();
+            Footprint.searchAround(transaction.uncheckedRows(), directory, transaction::require, other -> {
+                around.add(other);
+                return !isLive(other) || !live.add(other) || live.size() < ENOUGH_NEIGHBOURS;
+            });
+        }
+        around.forEach(meet::accept);
+        return List.copyOf(found);
     }
 
     /** A registered copy is the same table. */
-    private boolean newlyOverlaps(@Nullable Placement before, Placement after, long otherId) {
+    private boolean overlaps(Extent table, long otherId) {
         Placement other = placed.containsKey(otherId)
                 ? placed.get(otherId)
                 : Definition.placement(transaction.uncheckedRows(), otherId);
         return other != null
-                && !other.uuid().equalsIgnoreCase(after.uuid())
+                && !other.uuid().equalsIgnoreCase(table.placement.uuid())
                 && isLive(otherId)
-                && overlap(after, otherId, other)
-                && (before == null || !overlap(before, otherId, other));
-    }
-
-    private boolean overlap(Placement table, long otherId, Placement other) {
-        return holdsAny(other, table.territory().directories())
-                || holdsAny(table, other.territory().directories())
-                || holdsAny(table, Footprint.directories(transaction.uncheckedRows(), otherId));
+                && (holdsAny(other, table.directories())
+                        || holdsAny(table.placement, other.territory().directories())
+                        || holdsAny(table.placement, Footprint.directories(transaction.uncheckedRows(), otherId)));
     }
 
     private static boolean holdsAny(Placement table, List<String> directories) {

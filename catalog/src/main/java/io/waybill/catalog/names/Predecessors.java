@@ -18,12 +18,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tables that a registered file passes for, and whose commits it must therefore have. They have its UUID. One is the table
- * whose place it takes: by an overwrite, or because that was the last to have a name. Another is a table whose newest file it
- * is, since whoever lists a folder takes that for the table as it is now. Any other file makes a copy of an earlier version.
+ * The tables that a registered file passes for, and whose history it must therefore continue. They have its UUID. It takes the
+ * place of the one that has its name or had it last, and of the last to be dropped if none is left. It also passes for a table
+ * whose newest file it is, since whoever lists a folder takes that for the table as it is now. Any other file makes a copy.
  */
 public final class Predecessors {
     /** A snapshot that a ref names. */
@@ -49,7 +50,8 @@ public final class Predecessors {
     private Predecessors() {}
 
     /** @param replacedId the table that has the name, if any */
-    public static void requireCommitsIn(TableMetadata file, @Nullable Long replacedId, Transaction transaction) {
+    public static void requireCommitsIn(
+            TableMetadata file, TableIdentifier name, @Nullable Long replacedId, Transaction transaction) {
         Rows rows = transaction.uncheckedRows();
         List<Long> copies = Uuids.tables(rows, file.uuid());
         byte[] erased = copies.isEmpty() ? transaction.get(erasedKey(file.uuid())) : null;
@@ -59,14 +61,29 @@ public final class Predecessors {
             List<Tip> tips = in.untilEnd(it -> new Tip(it.fixed(), it.fixed(), it.fixed()));
             require(tips, file, "register the newest file in its folder");
         }
-        Optional<Long> succeeded =
-                Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastToGo(rows, copies));
-        Stream<Long> listed = copies.stream()
-                .filter(id -> !Dropped.isDropped(rows, id))
-                .filter(id -> MetadataFiles.isLastBeforeAGap(rows, id, file.metadataFileLocation()));
-        for (long tableId : Stream.concat(succeeded.stream(), listed).distinct().toList()) {
+        Optional<Long> namesake =
+                Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
+        List<Long> succeeded = Stream.concat(namesake.stream(), Dropped.lastToGo(rows, copies).stream())
+                .toList();
+        String location = file.metadataFileLocation();
+        for (long tableId : copies) {
+            boolean isDropped = Dropped.isDropped(rows, tableId);
+            if (isDropped && !succeeded.contains(tableId)) {
+                continue;
+            }
             Head head = Objects.requireNonNullElse(Head.read(rows, tableId), Head.NONE);
-            require(Tip.of(rows, tableId), file, remedy(head, Dropped.isDropped(rows, tableId)));
+            // Over a live table, such a file is how an operator recovers the commits that a restore has lost.
+            if (isDropped && MetadataFiles.isPastTheEnd(head, tableId, location)) {
+                throw Refusal.badRequest("""
+                        The file is of a commit that failed, or that a restore undid. To have the table as it was \
+                        dropped, %s. To have this file instead, add accept-loss=true to the query""".formatted(remedy(head, true)));
+            }
+            // A purge gives a table's commits up, so only its newest file is taken for an attempt to get them back.
+            boolean takesItsPlace = succeeded.contains(tableId) && !Dropped.isToBePurged(rows, tableId);
+            if (!takesItsPlace && !MetadataFiles.isLastBeforeAGap(rows, tableId, location)) {
+                continue;
+            }
+            require(Tip.of(rows, tableId), file, remedy(head, isDropped));
             // After the check, so that a busy table's commits do not keep a refusal from being recorded.
             transaction.require(head.isCurrent(tableId));
         }

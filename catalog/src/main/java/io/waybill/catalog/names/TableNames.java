@@ -84,7 +84,7 @@ public final class TableNames {
         chosen.drop.undo(transaction);
         Placement placement = Placement.of(chosen.table.definition().metadata());
         // It names no directory that it did not have, so its caller need not be an admin.
-        new Overlaps(transaction, true).place(name.namespace(), chosen.table.id(), null, placement);
+        new Overlaps(transaction, true).bringBack(name.namespace(), chosen.table.id(), placement, List.of());
         transaction.put(CheckRow.key(chosen.table.id()), CheckRow.unchecked(chosen.drop.atMillis()));
         new Changed(chosen.table.id(), name).record(transaction);
         transaction.announce(Event.of(Event.Kind.UNDROP_TABLE, name, chosen.uuid()));

@@ -1,5 +1,7 @@
 package io.waybill.catalog.owner;
 
+import static java.util.Objects.requireNonNull;
+
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
@@ -10,6 +12,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.StorageException;
+import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.TableState;
@@ -21,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Drops a table whose files stay. It may live on through the newest metadata file in its folder, which is how Trino
- * unregisters and registers. So the command that frees the name requires, or makes, a last version whose file is whole.
+ * unregisters and registers. So the command that frees the name requires, or makes, a last version whose file is whole
+ * and has the highest number.
  */
 public final class Drops {
     private static final String NO_FILE =
@@ -31,11 +35,13 @@ public final class Drops {
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Lanes lanes;
+    private final Warehouse warehouse;
 
-    Drops(Ledger ledger, Pipeline pipeline, Lanes lanes) {
+    Drops(Ledger ledger, Pipeline pipeline, Lanes lanes, Warehouse warehouse) {
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.lanes = lanes;
+        this.warehouse = warehouse;
     }
 
     /** @param freeName refuses unless the name is a table's, and the caller may drop that */
@@ -81,7 +87,10 @@ public final class Drops {
             if (committed != null && !hasWholeFile(committed)) {
                 committed.readHistory(); // Before the lock, so that commits go on while a long one is read.
             }
-            return pipeline.locked(lane, () -> join(step, lane, lane.tip()));
+            NewestFiles newest = committed == null
+                    ? NewestFiles.NONE
+                    : NewestFiles.of(committed.id(), committed.definition(), ledger, warehouse);
+            return pipeline.locked(lane, () -> join(step, lane, lane.tip(), newest));
         } catch (Refusal refusal) {
             throw explained(refusal);
         } catch (NoRoom noRoom) {
@@ -89,15 +98,16 @@ public final class Drops {
         }
     }
 
-    private static boolean join(Step step, Lane lane, Lane.Tip tip) {
+    private static boolean join(Step step, Lane lane, Lane.Tip tip, NewestFiles newest) {
         TableState table = tip.table();
         if (table == null) {
             return false;
         }
         TableState last = null;
-        if (!hasWholeFile(table)) {
+        if (!hasWholeFile(table) || newest.rival(requireNonNull(table.head().file()))) {
             Draft draft = lane.draft(tip, step.stamp());
             draft.findWindowBy(_ -> null);
+            draft.numberFilePast(newest.number());
             last = draft.finish(true, step.uploads());
             step.transaction().edit(tip.rows().edits().all());
         }

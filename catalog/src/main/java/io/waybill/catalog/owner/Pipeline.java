@@ -91,7 +91,7 @@ public final class Pipeline {
     }
 
     public Drops drops() {
-        return new Drops(ledger, this, lanes);
+        return new Drops(ledger, this, lanes, warehouse);
     }
 
     public Censuses censuses() {

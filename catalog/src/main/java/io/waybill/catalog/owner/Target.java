@@ -34,6 +34,7 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Effect;
+import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
@@ -278,7 +279,8 @@ final class Target {
                     Managed.in(name.namespace(), transaction.uncheckedRows()).grace(table));
         }
         if (change() instanceof Import file) {
-            file.takenForCurrent().ifPresent(content -> Predecessors.requireCommitsIn(content, namedId, transaction));
+            file.takenForCurrent()
+                    .ifPresent(content -> Predecessors.requireCommitsIn(content, name, namedId, transaction));
         }
         if (!registers()) {
             draft.attributeTo(caller.principal().name());
@@ -288,7 +290,13 @@ final class Target {
         if (creates() && namedId != null) {
             overlaps.vacate(namedId);
         }
-        if (!draft.definition().equals(before)) {
+        if (registers()) {
+            overlaps.bringBack(
+                    name.namespace(),
+                    draft.tableId(),
+                    Placement.of(draft.definition().metadata()),
+                    Footprint.adopted(draft.lineage().rows(), draft.tableId()));
+        } else if (!draft.definition().equals(before)) {
             overlaps.place(
                     name.namespace(),
                     draft.tableId(),

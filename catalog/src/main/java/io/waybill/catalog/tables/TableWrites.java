@@ -15,7 +15,6 @@ import io.waybill.catalog.keys.Decider;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
-import io.waybill.catalog.names.Departures;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
@@ -231,8 +230,7 @@ public final class TableWrites {
     /** One last version, so that the table leaves with a metadata file that holds every commit. */
     public Decision unregister(Request request, Ticket ticket) {
         // Not confined, since it names no file.
-        TableChange last =
-                new TableChange(request.table(), Naming.RELEASE, new Departure(new Departures(ledger, warehouse)));
+        TableChange last = new TableChange(request.table(), Naming.RELEASE, new Departure(ledger, warehouse));
         return pipeline.commit(new Commit(ticket, request.caller(), List.of(last), new Uploads(warehouse), false));
     }
 

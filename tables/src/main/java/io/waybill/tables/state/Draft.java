@@ -84,6 +84,7 @@ public final class Draft {
     private final Set<Long> expired = new HashSet<>();
     private final Set<String> restsOn = new LinkedHashSet<>();
     private long version;
+    private long leastFileNumber;
     private int discarded;
     private DraftLists lists;
     private long timeMillis;
@@ -176,6 +177,11 @@ public final class Draft {
                 "Only an untouched new table may choose its first version");
         version = firstVersion;
         lists = new DraftLists(tableId, version, null, rows);
+    }
+
+    /** Has its metadata file outnumber another, even if its version does not. */
+    public void numberFilePast(long number) {
+        leastFileNumber = number + 1;
     }
 
     /** The ledger's time stands still between log entries, so a version is dated by its node's clock, if that is near. */
@@ -566,7 +572,11 @@ public final class Draft {
         if (withFile && !fits && (!changed || lastAdded != null)) {
             throw FileLimit.exceeded();
         }
-        String newFile = fits ? MetadataFiles.location(definition(), tableId, version, stamp) : null;
+        String newFile =
+                fits ? MetadataFiles.location(definition(), tableId, Math.max(version, leastFileNumber), stamp) : null;
+        if (newFile != null && leastFileNumber > version) {
+            MetadataFiles.rememberAdopted(rows, tableId, version, newFile); // A receipt does not give its name.
+        }
         String file = adoptedFile != null ? adoptedFile : newFile;
         Head head = new Head(
                 version,

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -100,8 +101,7 @@ public final class Footprint {
     public static boolean hasAdopted(Rows rows, long tableId) {
         AtomicBoolean found = new AtomicBoolean();
         RowKind.FOOTPRINT.forEach(rows, tableId, (name, _) -> {
-            byte[] key = name.rest();
-            found.compareAndSet(false, key[Bytes.indexOf(key, (byte) 0) + 1] == Use.ADOPTED.ordinal());
+            found.compareAndSet(false, isAdopted(name.rest()));
         });
         return found.get();
     }
@@ -192,10 +192,28 @@ public final class Footprint {
 
     /** The directories under which a table is entered, with those that its undecided commits bring. */
     public static List<String> directories(Overlay rows, long tableId) {
+        return directoriesOf(rows, tableId, _ -> true);
+    }
+
+    /** Those that hold the lists and manifests which it came with. */
+    public static List<String> adopted(Overlay rows, long tableId) {
+        return directoriesOf(rows, tableId, Footprint::isAdopted);
+    }
+
+    private static boolean isAdopted(byte[] key) {
+        return key[Bytes.indexOf(key, (byte) 0) + 1] == Use.ADOPTED.ordinal();
+    }
+
+    private static List<String> directoriesOf(Overlay rows, long tableId, Predicate<byte[]> wanted) {
         List<String> directories = new ArrayList<>();
         Packer prefix = RowKind.FOOTPRINT.of(tableId);
         int start = prefix.pack().length;
-        rows.forEachKeyEverPut(prefix, key -> directories.add(directoryIn(Arrays.copyOfRange(key, start, key.length))));
+        rows.forEachKeyEverPut(prefix, name -> {
+            byte[] key = Arrays.copyOfRange(name, start, name.length);
+            if (wanted.test(key)) {
+                directories.add(directoryIn(key));
+            }
+        });
         directories.removeIf(directory -> !isPlace(directory));
         return directories;
     }

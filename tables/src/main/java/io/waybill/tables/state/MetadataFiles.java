@@ -124,7 +124,16 @@ public final class MetadataFiles {
         List<String> files = new ArrayList<>();
         ListKind.METADATA_LOG.scan(rows, tableId, 0, Long.MAX_VALUE, entry -> files.add(entry.field("metadata-file")));
         files.addAll(unlogged(rows, tableId));
-        return files.contains(file) && files.stream().allMatch(other -> numberOf(other) <= numberOf(file));
+        return (files.contains(file) || isCatalogs(file, tableId))
+                && files.stream().allMatch(other -> numberOf(other) <= numberOf(file));
+    }
+
+    /** Whether a file is of a commit that was to end a table's history, and failed or was undone by a restore. */
+    public static boolean isPastTheEnd(Head head, long tableId, String file) {
+        String last = head.file();
+        return isCatalogs(file, tableId)
+                && !file.contains(new UUID(tableId, head.stamp()).toString())
+                && numberOf(file) >= Math.max(head.version(), last == null ? 0 : numberOf(last));
     }
 
     static void rememberUnlogged(Overlay rows, long tableId, String file) {
