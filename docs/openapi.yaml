@@ -284,7 +284,8 @@ paths:
       - $ref: '#/components/parameters/Table'
     post:
       operationId: accept
-      summary: Serve a restored, undropped or registered table as it is, without a search for its files
+      summary: Serve a restored, undropped or registered table whose files will not come back
+      description: If it was refused only for older snapshots, those expire. Otherwise it is served as it is, without a search.
       parameters:
         - $ref: '#/components/parameters/Key'
       responses:

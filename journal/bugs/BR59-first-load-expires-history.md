@@ -1,7 +1,5 @@
 # BR59: a restored table's first load expires history
 
-**Open,** rank 2.
-
 **Found by** a model, comparing the manual of 60f72f1d with the promises.
 
 **How it showed.**
@@ -12,7 +10,18 @@
 
 **Cause.** The search mends a table unasked, and does not look for statistics. A backup is a RocksDB checkpoint, which is made of hard links.
 
-**Suggested fix, not tried.** Serve the table, but expire its broken snapshots only on `table accept`. Have the search remove lost statistics. Copy a backup's files.
-`BrokenSnapshotsTest` requires the unasked expiry, and would have to accept first.
+**Fix.** A table is refused while any snapshot lacks a file. `table accept`, or `accept-loss=true` on a register, lets the search expire such snapshots.
+The search removes lost statistics unasked, since they can be computed again. A save copies each file that has a second link, and is refused if that would fill the node's disk.
 
-**Test.** `UnsoundFilesTest.aLoadBeforeARestoredTablesFilesAreBackCostsNoWholeSnapshot` and `aTableThatComesBackNamesNoLostStatistics`, and `BackupsTest.damageToTheNodesFilesLeavesItsBackupWhole`.
+| Option for broken snapshots | Verdict |
+| --- | --- |
+| Serve them until `table accept` | Loads would name missing files |
+| Ask only if a whole snapshot would go too | A bucket that is still being copied looks like an engine's expiry |
+| Let a second accept mean "as it is" | Built first. A resent accept would then serve missing files |
+| **Refuse until the files are back or the loss is accepted** | Chosen |
+
+**Cost.** After a restore, each table whose snapshots an engine has expired since the restore point waits for `table accept`, and is searched twice. A save on the node's file system writes the whole store once.
+A node of 60f72f1d still expires unasked during a rolling upgrade.
+
+**Test.** `UnsoundFilesTest.aLoadBeforeARestoredTablesFilesAreBackCostsNoWholeSnapshot`, `aTableThatComesBackNamesNoLostStatistics` and `aRegisteredTableNamesNoLostStatistics`,
+`BackupsTest.damageToTheNodesFilesLeavesItsBackupWhole`, and `BrokenSnapshotsTest`. That class required the unasked expiry, and now accepts first, as the simulation's clients do.

@@ -27,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A table that comes back loses the older snapshots whose files have been deleted meanwhile. */
+/** A table that comes back loses the older snapshots whose files are gone, once an operator accepts that. */
 class BrokenSnapshotsTest extends OnOneTable {
     private static final String OFFSETS = "kafka.connect.offsets.control.group";
     private static final Map<String, String> EPOCH =
@@ -443,14 +443,33 @@ class BrokenSnapshotsTest extends OnOneTable {
     }
 
     @Test
-    void aRestoredClustersFirstLoadNamesNoBrokenSnapshot() {
+    void aRestoredTableIsRefusedUntilTheLossOfItsBrokenSnapshotIsAccepted() {
         Snapshot broken = append(Map.of());
         append(Map.of());
         catalog.io.deleteFile(broken.manifestListLocation());
         catalog.advance(Duration.ofMinutes(1));
         catalog.owner = catalog.newNode(catalog.asRestored());
 
+        catalog.owner.sweep(_ -> true);
+        Reply refused = get(Operation.LOAD_TABLE, Map.of());
+        assertThat(refused.status()).isEqualTo(422);
+        assertThat(TestCatalog.text(refused)).contains(broken.manifestListLocation(), "table accept");
+        assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(503);
+
+        call(Operation.ACCEPT_TABLE, "");
         assertThat(catalog.load(NAME.name()).snapshot(broken.snapshotId())).isNull();
+    }
+
+    @Test
+    void aRegisterExpiresNothingUnasked() {
+        String list = append(Map.of()).manifestListLocation();
+        append(Map.of());
+        catalog.io.deleteFile(list);
+
+        Reply refused = catalog.register(NAME.name(), unregisterTheTable());
+
+        assertThat(refused.status()).isEqualTo(400);
+        assertThat(TestCatalog.text(refused)).contains(list, "accept-loss=true");
     }
 
     @Test
@@ -497,6 +516,7 @@ class BrokenSnapshotsTest extends OnOneTable {
         catalog.unopenable.put(head.manifestListLocation(), "InvalidObjectState");
 
         assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(204);
+        giveUpBrokenSnapshots();
         assertThat(catalog.load(NAME.name()).snapshots()).containsExactly(head);
     }
 
@@ -535,7 +555,7 @@ class BrokenSnapshotsTest extends OnOneTable {
 
     private void bringBack(String how) {
         switch (how) {
-            case "register" -> registerAgain();
+            case "register" -> registerAgainAcceptingLoss();
             case "undrop" -> {
                 call(Operation.DROP_TABLE, "");
                 assertThat(call(Operation.UNDROP_TABLE, "").status()).isEqualTo(204);
@@ -546,6 +566,7 @@ class BrokenSnapshotsTest extends OnOneTable {
                 catalog.owner.sweep(_ -> true);
             }
         }
+        giveUpBrokenSnapshots();
         table.refresh();
     }
 }

@@ -189,8 +189,12 @@ class FilesOfABackupTest {
 
         catalog.send(Operation.UNDROP_TABLE, "t", "");
 
-        assertThat(TestCatalog.text(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of())))
-                .doesNotContain(list);
+        assertThat(catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", Map.of())
+                        .status())
+                .isEqualTo(422);
+        catalog.send(Operation.ACCEPT_TABLE, "t", "");
+        assertThat(catalog.load("t").snapshots())
+                .noneMatch(it -> it.manifestListLocation().equals(list));
     }
 
     private void forget(Table table, DataFile file) {

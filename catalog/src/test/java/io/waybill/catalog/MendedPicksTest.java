@@ -20,7 +20,7 @@ class MendedPicksTest extends OnOneTable {
         Snapshot head = append();
         Stream.of(first, between, pick).forEach(it -> catalog.io.deleteFile(it.manifestListLocation()));
 
-        registerAgain();
+        registerAgainAcceptingLoss();
 
         assertThat(catalog.load(NAME.name()).snapshots())
                 .map(Snapshot::snapshotId)

@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -106,6 +107,24 @@ abstract class OnOneTable {
     /** Unregisters the table and registers its last metadata file. */
     void registerAgain() {
         registerUnderItsName(unregisterTheTable());
+    }
+
+    void registerAgainAcceptingLoss() {
+        String body = "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(NAME.name(), unregisterTheTable());
+        TestCatalog.metadata(catalog.owner.handle(new Request(
+                Operation.REGISTER_TABLE,
+                TestCatalog.NAMESPACE,
+                "",
+                Map.of("accept-loss", "true"),
+                body.getBytes(UTF_8),
+                catalog.caller("admin", catalog.newKey(), null))));
+    }
+
+    /** As an operator does when a table that has come back is refused for its older snapshots. */
+    void giveUpBrokenSnapshots() {
+        if (TestCatalog.text(get(Operation.LOAD_TABLE, Map.of())).contains("give up the older snapshots")) {
+            call(Operation.ACCEPT_TABLE, "");
+        }
     }
 
     /** Returns its last metadata file. */

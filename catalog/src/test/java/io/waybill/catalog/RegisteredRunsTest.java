@@ -191,7 +191,7 @@ class RegisteredRunsTest extends OnOneTable {
         land(Prepared.append(table, file(table)));
         expire(first);
         catalog.io.deleteFile(list);
-        registerAgain();
+        registerAgainAcceptingLoss();
         assertThat(catalog.load(NAME.name()).snapshots()).hasSize(1);
 
         isDone(run(1, "main"), first);

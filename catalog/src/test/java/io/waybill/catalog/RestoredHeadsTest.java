@@ -27,6 +27,7 @@ class RestoredHeadsTest extends OnOneTable {
         table.rewriteManifests().clusterBy(_ -> 0).commit();
         catalog.io.deleteFile(lost);
         restore();
+        giveUpBrokenSnapshots();
 
         Reply rollback = call(Operation.COMMIT_TABLE, """
                 {"requirements": [], "updates": [
@@ -151,6 +152,7 @@ class RestoredHeadsTest extends OnOneTable {
         table.newDelete().deleteFile(live).commit();
         catalog.io.deleteFile(live.location());
         restore();
+        giveUpBrokenSnapshots();
 
         assertThat(appendTo("main")).isEqualTo(200);
     }

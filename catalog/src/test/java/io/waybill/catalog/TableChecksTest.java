@@ -326,15 +326,26 @@ class TableChecksTest extends OnOneTable {
     private void restoreAndLandDuringTheSearch(Prepared late) {
         Catalog unaware = catalog.owner;
         restore(catalog.io);
+        giveUpBrokenSnapshots();
         AtomicBoolean sent = new AtomicBoolean();
         catalog.beforeRead = location -> {
             if (location.equals(live.location()) && !sent.getAndSet(true)) {
                 Request request = catalog.request(
                         Operation.COMMIT_TABLE, NAME.name(), late.request().toString());
+                byte[] key = CheckRow.key(Names.tableId(catalog.ledger.rows().get(Names.key(NAME))));
+                byte[] unseen = catalog.ledger.rows().get(key);
+                edit(new Edit.Delete(key));
                 CompletableFuture.runAsync(() -> TestCatalog.metadata(unaware.handle(request)), system)
                         .join();
+                if (unseen != null) {
+                    edit(new Edit.Put(key, unseen));
+                }
             }
         };
+    }
+
+    private void edit(Edit edit) {
+        catalog.ledger.propose(new Command(null, List.of(), List.of(edit))).join();
     }
 
     private void dropAndUndrop() {

@@ -42,7 +42,6 @@ class UnsoundFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The search does not look for statistics", withExceptions = AssertionError.class)
     void aTableThatComesBackNamesNoLostStatistics() {
         land(setStatistics(2));
         call(Operation.DROP_TABLE, "");
@@ -53,9 +52,6 @@ class UnsoundFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The first load expires a snapshot that lacks a file, and all behind it",
-            withExceptions = AssertionError.class)
     void aLoadBeforeARestoredTablesFilesAreBackCostsNoWholeSnapshot() {
         long whole = append().snapshotId();
         String list = append().manifestListLocation();
@@ -89,6 +85,16 @@ class UnsoundFilesTest extends OnOneTable {
 
         assertThat(undrop.status()).as(() -> TestCatalog.text(undrop)).isEqualTo(204);
         assertThat(catalog.load(NAME.name()).uuid()).isEqualTo(whole);
+    }
+
+    @Test
+    void aRegisteredTableNamesNoLostStatistics() {
+        land(setStatistics(2));
+        catalog.io.deleteFile(table.statisticsFiles().getFirst().path());
+
+        registerAgain();
+
+        assertThat(catalog.load(NAME.name()).statisticsFiles()).isEmpty();
     }
 
     private Snapshot append() {

@@ -34,9 +34,11 @@ import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,9 +56,9 @@ import org.slf4j.LoggerFactory;
  * found. Such a table is unchecked in its {@link CheckRow}. Its first load or commit starts a {@link TableSearch} and waits
  * for it, and the {@link Janitor} gets to the tables that nobody asks for.
  *
- * <p>A search passes if every ref is whole. It then expires the {@link BrokenSnapshots}, replaces a lost metadata file, and
- * records that the table is checked, for all nodes and until the {@link Gap} has a new epoch. A search that does not pass changes nothing, so the files
- * can still be brought back.
+ * <p>A search passes if every snapshot is whole. It then removes lost statistics, replaces a lost metadata file, and records that
+ * the table is checked, for all nodes and until the {@link Gap} has a new epoch. A search that does not pass leaves the table
+ * alone, so the files can still be brought back. Only on an operator's word does it expire {@link BrokenSnapshots}.
  */
 public final class TableChecks {
     /** How long a load or commit waits for a search. Waybill's client gives a silent node ten seconds. */
@@ -82,25 +84,38 @@ public final class TableChecks {
             .executor(Runnable::run)
             .build();
 
-    /** @param missingFile one that a ref lacks, or null if the table is checked */
-    private record Finding(long epoch, @Nullable String missingFile) {}
+    /** @param failure null if the table is checked */
+    private record Finding(long epoch, @Nullable Failure failure) {}
 
-    private record Failure(long version, String missingFile) {}
+    /** @param inHistory whether the refs are whole */
+    private record Failure(long version, String missingFile, boolean inHistory) {
+        String reason(TableIdentifier name) {
+            String otherwise = inHistory
+                    ? "or give up the older snapshots that lack one, and the history behind them,"
+                    : "register a later metadata file over it, drop it, or have it served as it is";
+            return "Table %s has come back without its file %s. Bring its files back, %s with `waybill table accept`"
+                    .formatted(name, missingFile, otherwise);
+        }
+    }
+
+    private record Statistics(ListKind kind, long snapshotId, String file) {}
 
     /** What a search has found holds only for the refs that it saw, and a node that lags may have let a commit move one. */
-    private record IfRefsStay(Map<String, SnapshotRef> searched, BrokenSnapshots broken, SinkPositions positions)
+    private record IfRefsStay(
+            Map<String, SnapshotRef> searched, BrokenSnapshots broken, List<Statistics> lost, SinkPositions positions)
             implements Change {
         @Override
         public void applyTo(Draft draft, Uploads uploads) {
             if (!draft.refs().equals(searched)) {
                 throw new TableSearch.GaveUp();
             }
+            lost.forEach(it -> draft.setStatistics(it.kind, it.snapshotId, null));
             var _ = broken.expire(draft, (branch, commits) -> positions.copy(draft, branch, commits, uploads));
         }
 
         @Override
         public boolean needsFile() {
-            return false;
+            return broken.isEmpty() && lost.isEmpty();
         }
     }
 
@@ -143,13 +158,17 @@ public final class TableChecks {
         }
     }
 
-    /** Takes an operator's word that a table is to be served as it is. A search that is under way then ends. */
+    /**
+     * Takes an operator's word that a table's files will not come back. If it was refused for older snapshots, its next search expires those. Any other is served as it is, and a search that is under way ends.
+     */
     public Outcome accept(Transaction transaction, TableIdentifier name) {
         Long tableId = Names.tableId(transaction.get(Names.key(name)));
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }
-        transaction.put(CheckRow.key(tableId), CheckRow.checked(Gap.epochOf(ledger)));
+        long epoch = Gap.epochOf(ledger);
+        boolean wasAsked = CheckRow.isAboutHistory(transaction.get(CheckRow.key(tableId)), epoch);
+        transaction.put(CheckRow.key(tableId), wasAsked ? CheckRow.consented(epoch) : CheckRow.checked(epoch));
         return Outcome.done();
     }
 
@@ -192,8 +211,8 @@ public final class TableChecks {
                 "the search for the files of a table that has come back. That goes on, so try again");
         for (int i = 0; i < tables.size(); i++) {
             Finding finding = Parallel.await(searches.get(i));
-            if (finding.missingFile != null) {
-                throw refusal.apply(reason(tables.get(i).name(), finding.missingFile));
+            if (finding.failure != null) {
+                throw refusal.apply(finding.failure.reason(tables.get(i).name()));
             } else if (finding.epoch < epoch) {
                 throw new UnavailableException("Another cluster may have deleted files of "
                         + tables.get(i).name() + " while they were searched. Try again");
@@ -206,8 +225,7 @@ public final class TableChecks {
         CompletableFuture<Finding> earlier = running.get(table.tableId());
         return earlier == null
                 ? search(table.name(), table.tableId())
-                : earlier.thenCompose(
-                        found -> found.missingFile == null ? earlier : search(table.name(), table.tableId()));
+                : earlier.thenCompose(found -> found.failure == null ? earlier : search(table.name(), table.tableId()));
     }
 
     /** A node runs one search for a table at a time, and it outlives the request that starts it. */
@@ -236,7 +254,7 @@ public final class TableChecks {
     private @Nullable Finding tryToCheck(TableIdentifier name, long tableId) {
         Parallel.await(ledger.sync());
         Transaction basis = new Transaction(ledger.rows());
-        var _ = basis.get(CheckRow.key(tableId));
+        byte[] row = basis.get(CheckRow.key(tableId));
         Finding checked = new Finding(Gap.epochOf(ledger), null);
         if (CheckRow.isChecked(ledger, tableId)) {
             return checked;
@@ -246,32 +264,58 @@ public final class TableChecks {
             throw new UnavailableException("The table has lost the name " + name + " before it was checked");
         }
         Failure known = failures.getIfPresent(tableId);
-        if (known != null && known.version == table.head().version() && !warehouse.exists(known.missingFile)) {
-            return new Finding(checked.epoch, known.missingFile);
+        byte[] awaitingConsent = CheckRow.awaitingConsent(checked.epoch);
+        if (known != null
+                && known.version == table.head().version()
+                && (!known.inHistory || Arrays.equals(row, awaitingConsent))
+                && !warehouse.exists(known.missingFile)) {
+            return new Finding(checked.epoch, known);
         }
         TableSearch search =
                 new TableSearch(warehouse, () -> !basis.conditions().stream().allMatch(it -> it.holds(ledger.rows())));
         try {
             String missing = search.missingFromHeads(table.heads());
             if (missing != null) {
-                failures.put(tableId, new Failure(table.head().version(), missing));
-                LOG.warn("{}", MetadataJson.quote(reason(name, missing)));
-                return new Finding(checked.epoch, missing);
+                if (CheckRow.isAboutHistory(row, checked.epoch)) { // An accept must now mean this loss.
+                    var _ = record(basis, tableId, CheckRow.unchecked(ledger.now()));
+                    return null;
+                }
+                return new Finding(checked.epoch, fail(name, table, missing, false));
             }
-            return mend(name, table, search.brokenAmong(snapshots(table)), basis, checked.epoch) ? checked : null;
+            SequencedMap<Long, String> broken = search.brokenAmong(snapshots(table));
+            if (!broken.isEmpty() && !Arrays.equals(row, CheckRow.consented(checked.epoch))) {
+                return record(basis, tableId, awaitingConsent)
+                        ? new Finding(
+                                checked.epoch,
+                                fail(name, table, broken.lastEntry().getValue(), true))
+                        : null;
+            }
+            return mend(name, table, broken.keySet(), lostStatistics(table, search), basis)
+                            && record(basis, tableId, CheckRow.checked(checked.epoch))
+                    ? checked
+                    : null;
         } catch (TableSearch.GaveUp _) {
             return null;
         }
     }
 
-    /** Returns whether the table is now recorded as checked. */
+    private Failure fail(TableIdentifier name, TableState table, String missingFile, boolean inHistory) {
+        Failure failure = new Failure(table.head().version(), missingFile, inHistory);
+        failures.put(table.id(), failure);
+        LOG.warn("{}", MetadataJson.quote(failure.reason(name)));
+        return failure;
+    }
+
+    /** Returns whether the table now names no file that is known to be gone. */
     private boolean mend(
-            TableIdentifier name, TableState table, Set<Long> lackingFiles, Transaction basis, long epoch) {
+            TableIdentifier name, TableState table, Set<Long> lackingFiles, List<Statistics> lost, Transaction basis) {
         BrokenSnapshots broken = new BrokenSnapshots(snapshots(table), lackingFiles, ledger.now());
         String file = table.head().file();
         // The rows have all that was in a lost metadata file, and any new version leaves that file behind.
-        Change change = broken.isEmpty() ? (_, _) -> {} : new IfRefsStay(table.refs(), broken, positions);
-        if (!broken.isEmpty() || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
+        if (!broken.isEmpty()
+                || !lost.isEmpty()
+                || (file != null && warehouse.contains(file) && !warehouse.exists(file))) {
+            Change change = new IfRefsStay(table.refs(), broken, lost, positions);
             TableState mended = pipeline.maintain(new Changed(table.id(), name), change, basis.conditions());
             if (mended == null) {
                 return false;
@@ -282,7 +326,11 @@ public final class TableChecks {
                     mended.list(ListKind.SNAPSHOTS).size(),
                     table.list(ListKind.SNAPSHOTS).size());
         }
-        basis.put(CheckRow.key(table.id()), CheckRow.checked(epoch));
+        return true;
+    }
+
+    private boolean record(Transaction basis, long tableId, byte[] row) {
+        basis.put(CheckRow.key(tableId), row);
         return Parallel.await(ledger.propose(basis.command(null))) instanceof Verdict.Applied;
     }
 
@@ -290,9 +338,13 @@ public final class TableChecks {
         return table.list(ListKind.SNAPSHOTS).streamFrom(0).map(SnapshotInfo::of);
     }
 
-    private static String reason(TableIdentifier name, String missing) {
-        return ("Table %s has come back without its file %s. Bring its files back, register a later metadata file over"
-                        + " it, drop it, or have it served as it is with `waybill table accept`")
-                .formatted(name, missing);
+    private static List<Statistics> lostStatistics(TableState table, TableSearch search) {
+        List<Statistics> all = Stream.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)
+                .flatMap(kind -> table.list(kind)
+                        .streamFrom(0)
+                        .map(it -> new Statistics(kind, it.snapshotId(), it.field("statistics-path"))))
+                .toList();
+        Set<String> lost = search.lostAmong(all.stream().map(Statistics::file).toList());
+        return all.stream().filter(it -> lost.contains(it.file)).toList();
     }
 }

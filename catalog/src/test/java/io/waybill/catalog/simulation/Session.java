@@ -39,6 +39,11 @@ final class Session {
             int sentAt = world.log.lastIndex();
             return cluster.send(Requests.read(operation, name, client), seen -> checker.loaded(name, sentAt, seen));
         });
+        if (reply.status() == 422 && Json.of(reply).toString().contains("give up the older snapshots")) {
+            Request accept = Requests.of(Operation.ACCEPT_TABLE, name, "", caller(true, null));
+            untilFinal(List.of(name), () -> cluster.send(accept, _ -> {}));
+            return load(name, operation);
+        }
         return reply.status() == 200 ? Version.of(name, Json.of(reply)) : null;
     }
 

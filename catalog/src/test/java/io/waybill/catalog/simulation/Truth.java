@@ -27,6 +27,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Every table at every position of the log, read straight from the rows of a replica that never lags. */
@@ -122,16 +123,15 @@ final class Truth {
                 .toList();
     }
 
-    /** Whether a ref's snapshot lacks a file, so that only an operator can make the table usable. Null is no table. */
+    /** Whether a ref's snapshot lacks a file, or any does in a table that has just come back, so that it needs an operator. Null is no table. */
     boolean isDamaged(Version table) {
-        return table != null
-                && world.lake
-                        .missingFrom(
-                                table,
-                                table.metadata().refs().keySet().stream()
-                                        .map(table::head)
-                                        .toList())
-                        .isPresent();
+        if (table == null) {
+            return false;
+        }
+        List<Snapshot> needed = isChecked(table)
+                ? table.metadata().refs().keySet().stream().map(table::head).toList()
+                : table.metadata().snapshots();
+        return world.lake.missingFrom(table, needed).isPresent();
     }
 
     /** False from when a table comes back until the search for its files has passed. */

@@ -163,10 +163,10 @@ public final class TableCommands {
         remote.done(table + " is back.");
     }
 
-    @Command(description = "Serve a restored, undropped or registered table as it is, though files may be missing.")
+    @Command(description = "Serve a restored, undropped or registered table whose files will not come back.")
     void accept(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
         remote.client().post(Names.tablePath(table) + "/accept", Map.of());
-        remote.done(table + " is served as it is.");
+        remote.done(table + " is served without the files that it lacks.");
     }
 
     private static JsonNode newest(Remote remote, String table, int snapshots) {

@@ -9,8 +9,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,9 @@ public final class Backups {
     private static final String SCRATCH = ".saving-";
     /** A younger draft may be another process's. */
     private static final Duration LONGEST_SAVE = Duration.ofHours(12);
+
+    /** What a save leaves free on a disk that it shares with its node, which halts if that fills. */
+    private static final long SPARE_BYTES = 256 << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(Backups.class);
 
@@ -129,6 +135,7 @@ public final class Backups {
             try {
                 String caveat = draft.apply(scratch);
                 Path backup = draftIn(scratch);
+                unshare(backup, scratch.resolve("unshared"));
                 CheckpointCheck.whole(backup);
                 if (caveat != null) {
                     Disk.sync(Files.writeString(backup.resolve(CAVEAT), caveat));
@@ -141,6 +148,27 @@ public final class Backups {
                 Disk.delete(scratch);
             }
         });
+    }
+
+    /** On the store's file system a checkpoint is made of hard links, through which damage to the store would reach it. */
+    private static void unshare(Path checkpoint, Path copy) throws IOException {
+        List<Path> shared = new ArrayList<>();
+        long needed = SPARE_BYTES;
+        for (Path file : MoreFiles.listFiles(checkpoint)) {
+            if ((int) Files.getAttribute(file, "unix:nlink") > 1) {
+                shared.add(file);
+                needed += Files.size(file);
+            }
+        }
+        if (!shared.isEmpty() && checkpoint.toFile().getUsableSpace() < needed) {
+            throw new IOException("The backup needs %d MB free. Make room, or put backup.dir on another disk"
+                    .formatted(needed >> 20));
+        }
+        for (Path file : shared) {
+            Disk.sync(Files.copy(file, copy));
+            Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+        }
+        Disk.sync(checkpoint);
     }
 
     /** A save that was killed leaves its draft, whose hard links keep the store's old files on the disk. */

@@ -23,7 +23,6 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BackupsTest {
     @TempDir
@@ -128,9 +127,6 @@ class BackupsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "On one file system, a backup's table files are hard links to the node's",
-            withExceptions = AssertionError.class)
     void damageToTheNodesFilesLeavesItsBackupWhole() throws IOException {
         for (Path file : MoreFiles.listFiles(root.resolve("store/current"))) {
             Files.writeString(file, "damage");

@@ -14,9 +14,11 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -74,14 +76,14 @@ public final class TableSearch {
     }
 
     /**
-     * The ids of snapshots that lack a file. It looks for every list, but reads only enough of them to meet every manifest
+     * By id, the snapshots that lack a file, each with one such. It looks for every list, but reads only enough of them to meet every manifest
      * and live file once. If one of those is gone, it reads all of them, to learn which snapshots name it.
      *
      * @param snapshots all of the table's, oldest first
      */
-    public Set<Long> brokenAmong(Stream<SnapshotInfo> snapshots) {
+    public SequencedMap<Long, String> brokenAmong(Stream<SnapshotInfo> snapshots) {
         inHistory = true;
-        Set<Long> broken = new HashSet<>();
+        SequencedMap<Long, String> broken = new LinkedHashMap<>();
         Iterators.partition(snapshots.iterator(), SNAPSHOTS_AT_ONCE).forEachRemaining(some -> {
             lookFor(Lists.transform(some, SnapshotInfo::manifestList)).forEach(list -> lacks.put(list, list));
             List<SnapshotInfo> listed =
@@ -94,10 +96,19 @@ public final class TableSearch {
             if (listed.stream().anyMatch(this::isBroken) || lacksAManifest(cover)) {
                 lists.forEachBatch(listed.iterator(), this::search);
             }
-            some.stream().filter(this::isBroken).forEach(snapshot -> broken.add(snapshot.id()));
+            some.stream()
+                    .filter(this::isBroken)
+                    .forEach(snapshot ->
+                            broken.put(snapshot.id(), Objects.requireNonNull(lacks.get(snapshot.manifestList()))));
             some.forEach(snapshot -> lacks.remove(snapshot.manifestList()));
         });
         return broken;
+    }
+
+    /** Those that are gone among files that a table can do without, such as statistics. */
+    public Set<String> lostAmong(Collection<String> files) {
+        inHistory = true;
+        return lookFor(files);
     }
 
     /** It gathers many names before it looks, since a listing goes only as far as the number sought makes worthwhile. */

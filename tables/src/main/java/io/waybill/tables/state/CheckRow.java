@@ -7,6 +7,7 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The row that says whether a table's files have been searched since it came back. It holds the {@link Gap#epochOf epoch} in
@@ -36,6 +37,21 @@ public final class CheckRow {
     /** @param sinceMillis tells this return from an earlier one, whose search must not count */
     public static byte[] unchecked(long sinceMillis) {
         return Longs.toByteArray(-1 - sinceMillis);
+    }
+
+    /** An unchecked table whose refs are whole, and whose search has stopped at an older snapshot that lacks a file. */
+    public static byte[] awaitingConsent(long epoch) {
+        return new Packer().raw(unchecked(epoch)).tag('?').pack();
+    }
+
+    /** An unchecked table whose search may expire such snapshots. */
+    public static byte[] consented(long epoch) {
+        return new Packer().raw(unchecked(epoch)).tag('!').pack();
+    }
+
+    /** Whether a row is one of those two. */
+    public static boolean isAboutHistory(byte @Nullable [] row, long epoch) {
+        return Arrays.equals(row, awaitingConsent(epoch)) || Arrays.equals(row, consented(epoch));
     }
 
     /** False if every table is known to be checked. */

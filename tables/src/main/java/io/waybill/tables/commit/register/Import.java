@@ -40,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -56,7 +57,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a new table from whole Iceberg metadata: a fresh table's, or that of a file that is being registered. It refuses
- * one whose refs lack a file. If the search for those is out of time, or storage fails it, the table lands unchecked.
+ * one that lacks a file, unless only older snapshots do and its caller accepts their loss. If the search is out of time, or storage fails it, the table lands unchecked.
  */
 public final class Import implements Change {
     private final TableMetadata metadata;
@@ -67,9 +68,14 @@ public final class Import implements Change {
     private final boolean acceptsLoss;
     private final long epoch;
     private final BooleanSupplier isOutOfTime;
-    private final Once<Optional<Set<Long>>> lackingFiles = new Once<>(this::search);
+    private final Once<Optional<Losses>> losses = new Once<>(this::search);
     private @Nullable Once<ImportedFiles> files;
     private @Nullable Once<ImportedHistory> history;
+
+    /** The snapshots that lack files, and the statistics files that are gone. */
+    private record Losses(Set<Long> snapshots, Set<String> statistics) {
+        static final Losses NONE = new Losses(Set.of(), Set.of());
+    }
 
     public Import(TableMetadata metadata, Warehouse warehouse, DeletionLocks locks) {
         this(metadata, false, false, warehouse, locks, () -> false);
@@ -125,7 +131,7 @@ public final class Import implements Change {
     @Override
     public void prepare(Draft likelyBase) {
         var _ = files(likelyBase);
-        var _ = lackingFiles.get();
+        var _ = losses.get();
         var _ = history();
     }
 
@@ -133,10 +139,10 @@ public final class Import implements Change {
     public void applyTo(Draft draft, Uploads uploads) {
         String file = metadata.metadataFileLocation();
         ImportedFiles read = files(draft);
-        BrokenSnapshots broken =
-                new BrokenSnapshots(snapshots.stream(), lackingFiles.get().orElse(Set.of()), draft.nowMillis());
+        Losses lost = losses.get().orElse(Losses.NONE);
+        BrokenSnapshots broken = new BrokenSnapshots(snapshots.stream(), lost.snapshots, draft.nowMillis());
         boolean differs = repaired
-                || !broken.isEmpty()
+                || !lost.equals(Losses.NONE)
                 || CheckedProperties.withholdsAnyOf(
                         metadata.properties(), draft.lineage().rows()::get);
         if (file != null) {
@@ -171,17 +177,25 @@ public final class Import implements Change {
         metadata.snapshotLog().forEach(entry -> draft.logSnapshot(entry.snapshotId(), entry.timestampMillis()));
         metadata.previousFiles().forEach(entry -> draft.logMetadataFile(entry.file(), entry.timestampMillis()));
         for (StatisticsFile stats : metadata.statisticsFiles()) {
-            draft.setStatistics(ListKind.STATISTICS, stats.snapshotId(), StatisticsFileParser.toJson(stats));
+            if (!lost.statistics.contains(stats.path())) {
+                draft.setStatistics(ListKind.STATISTICS, stats.snapshotId(), StatisticsFileParser.toJson(stats));
+            }
         }
         for (PartitionStatisticsFile stats : metadata.partitionStatisticsFiles()) {
-            draft.setStatistics(
-                    ListKind.PARTITION_STATISTICS, stats.snapshotId(), PartitionStatisticsFileParser.toJson(stats));
+            if (!lost.statistics.contains(stats.path())) {
+                draft.setStatistics(
+                        ListKind.PARTITION_STATISTICS, stats.snapshotId(), PartitionStatisticsFileParser.toJson(stats));
+            }
         }
         // What stays for a sink is left to the check at the first load, which can commit to the table.
         boolean isMended = broken.expire(draft, (_, _) -> false);
         originals.forEach(original -> RunHandover.takeReceipts(draft.lineage(), original));
-        if (lackingFiles.get().isEmpty() || !isMended) {
-            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.unchecked(draft.nowMillis()));
+        if (losses.get().isEmpty() || !isMended) {
+            draft.lineage()
+                    .rows()
+                    .put(
+                            CheckRow.key(draft.tableId()),
+                            acceptsLoss ? CheckRow.consented(epoch) : CheckRow.unchecked(draft.nowMillis()));
         } else if (epoch != 0) {
             draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(epoch));
         }
@@ -217,8 +231,8 @@ public final class Import implements Change {
         }
     }
 
-    /** The snapshots that lack files, or nothing if the search has not ended. */
-    private Optional<Set<Long>> search() {
+    /** Nothing if the search has not ended. */
+    private Optional<Losses> search() {
         TableSearch search = new TableSearch(warehouse, isOutOfTime);
         try {
             String missing = search.missingFromHeads(heads());
@@ -226,7 +240,18 @@ public final class Import implements Change {
                 throw Refusal.badRequest("File " + missing
                         + " does not exist. The node setting check-data-files=false admits files unchecked");
             }
-            return Optional.of(search.brokenAmong(snapshots.stream()));
+            SequencedMap<Long, String> broken = search.brokenAmong(snapshots.stream());
+            if (!broken.isEmpty() && !acceptsLoss) {
+                throw Refusal.badRequest("""
+                        File %s of the older snapshot %d does not exist. Bring the table's files back. To go without the \
+                        snapshots that lack one, and the history behind them, add accept-loss=true to the query""".formatted(
+                        broken.lastEntry().getValue(), broken.lastEntry().getKey()));
+            }
+            List<String> statistics = Stream.concat(
+                            metadata.statisticsFiles().stream().map(StatisticsFile::path),
+                            metadata.partitionStatisticsFiles().stream().map(PartitionStatisticsFile::path))
+                    .toList();
+            return Optional.of(new Losses(broken.keySet(), search.lostAmong(statistics)));
         } catch (TableSearch.GaveUp | StorageException _) {
             return Optional.empty();
         }
