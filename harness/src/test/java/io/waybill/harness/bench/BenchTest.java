@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.waybill.cli.LocalCluster;
 import io.waybill.cli.Main;
+import io.waybill.client.WaybillCatalog;
 import io.waybill.harness.bench.log.RunFolder;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Run;
@@ -21,9 +22,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.iceberg.ExpireSnapshots.CleanupLevel;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.util.SnapshotUtil;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -94,6 +97,45 @@ class BenchTest {
 
             assertThat(bench("report", prepared, "--json", json())).isEqualTo(1);
             assertThat(report().get("breaches").findValuesAsText("kind")).contains("lost", "missing_file");
+        }
+    }
+
+    @Test
+    void noticesASnapshotThatIsLostBehindTheWindowOfAManagedTable() throws IOException {
+        Path prepared = folder.resolve("run");
+        try (LocalCluster cluster = oneNode();
+                WaybillCatalog catalog = new WaybillCatalog()) {
+            String appends = "{\"append\": 1}";
+            assertThat(bench(
+                            Workloads.with(
+                                    folder,
+                                    "/tables/few/count",
+                                    "2",
+                                    "/groups/0/mix",
+                                    appends,
+                                    "/groups/1/mix",
+                                    appends),
+                            "--table-property=waybill.managed=true",
+                            "--table-property=waybill.history.window=2",
+                            "--table-property=waybill.history.window-ms=0",
+                            "--rehearse=0",
+                            "--uri=" + cluster.uris().getFirst(),
+                            "--prepare=" + prepared))
+                    .isZero();
+            runShards(prepared);
+            assertThat(bench("report", prepared)).isIn(0, 3);
+
+            catalog.initialize("vandal", cluster.clientProperties());
+            Table table =
+                    catalog.loadTable(Layout.name(new RunFolder(prepared).run().namespace(), 0));
+            long hidden = SnapshotUtil.currentAncestorIds(table).get(5);
+            table.expireSnapshots()
+                    .expireSnapshotId(hidden)
+                    .cleanupLevel(CleanupLevel.NONE)
+                    .commit();
+
+            assertThat(bench("report", prepared, "--json", json())).isEqualTo(1);
+            assertThat(report().get("breaches").findValuesAsText("kind")).containsExactly("forked_history");
         }
     }
 

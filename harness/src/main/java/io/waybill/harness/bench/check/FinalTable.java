@@ -2,9 +2,9 @@ package io.waybill.harness.bench.check;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import io.waybill.harness.bench.client.LiveFiles;
 import io.waybill.harness.bench.workload.Layout;
-import io.waybill.protocol.Placeholders;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -36,6 +36,7 @@ record FinalTable(
         List<String> missing) {
     record Link(long snapshotId, long sequence) {}
 
+    /** @param loaded the table with all of its history */
     static FinalTable read(BaseTable loaded) {
         TableMetadata table = loaded.operations().current();
         LiveFiles files = new LiveFiles(loaded, table.currentSnapshot());
@@ -48,14 +49,8 @@ record FinalTable(
                         live.stream().filter(path -> Layout.fileOf(path) >= Layout.PARTITIONS))
                 .flatMap(paths -> paths);
         return new FinalTable(
-                Stream.iterate(table.currentSnapshot(), Objects::nonNull, snapshot -> parent(table, snapshot))
-                        .takeWhile(snapshot -> !Placeholders.include(snapshot))
-                        .limit(table.snapshots().size())
-                        .map(snapshot -> new Link(snapshot.snapshotId(), snapshot.sequenceNumber()))
-                        .toList(),
-                (int) table.snapshots().stream()
-                        .filter(snapshot -> !Placeholders.include(snapshot))
-                        .count(),
+                chainOf(table),
+                table.snapshots().size(),
                 table.lastSequenceNumber(),
                 live.stream().map(Layout::fileOf).collect(ImmutableMultiset.toImmutableMultiset()),
                 table.schema().columns().stream().map(NestedField::name).collect(Collectors.toSet()),
@@ -64,6 +59,20 @@ record FinalTable(
                                 16, path -> loaded.io().newInputFile(path).exists() ? "" : path))
                         .filter(path -> !path.isEmpty())
                         .toList());
+    }
+
+    /** Whether a table with a window shows the newest part of this history. */
+    boolean beginsLike(BaseTable windowed) {
+        List<Link> shown = chainOf(windowed.operations().current());
+        return shown.isEmpty() == chain.isEmpty()
+                && Streams.zip(shown.stream(), chain.stream(), Link::equals).allMatch(same -> same);
+    }
+
+    private static List<Link> chainOf(TableMetadata table) {
+        return Stream.iterate(table.currentSnapshot(), Objects::nonNull, snapshot -> parent(table, snapshot))
+                .limit(table.snapshots().size())
+                .map(snapshot -> new Link(snapshot.snapshotId(), snapshot.sequenceNumber()))
+                .toList();
     }
 
     private static @Nullable Snapshot parent(TableMetadata table, Snapshot snapshot) {

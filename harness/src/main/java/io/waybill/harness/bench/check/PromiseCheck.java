@@ -13,6 +13,8 @@ import io.waybill.harness.bench.client.Witness;
 import io.waybill.harness.bench.log.Breach;
 import io.waybill.harness.bench.log.Findings;
 import io.waybill.harness.bench.log.RunFolder;
+import io.waybill.harness.bench.workload.Group;
+import io.waybill.harness.bench.workload.Group.Habits;
 import io.waybill.harness.bench.workload.Layout;
 import io.waybill.harness.bench.workload.Operation;
 import java.time.Duration;
@@ -32,6 +34,7 @@ public final class PromiseCheck {
 
     private final RunFolder folder;
     private final Layout layout;
+    private final List<Group> groups;
     private final Clients clients;
     private final FileIO io;
     private final Freshness freshness;
@@ -43,6 +46,7 @@ public final class PromiseCheck {
     private PromiseCheck(RunFolder folder, Clients clients, FileIO io, Duration skew) {
         this.folder = folder;
         this.layout = folder.run().layout();
+        this.groups = folder.run().driven().groups();
         this.clients = clients;
         this.io = io;
         this.freshness = new Freshness(layout, breaches);
@@ -76,23 +80,31 @@ public final class PromiseCheck {
         List<Client> readers = IntStream.range(0, 6)
                 .mapToObj(reader -> Clients.standIn(clients.session(reader), layout, io))
                 .toList();
+        Client historian = clients.waybill(Habits.PATIENT, 0, layout, io);
         layout.forEachTable(table -> {
             if (table % passes == pass) {
-                check(table, readers.get(table / passes % readers.size()), deeds.get(table));
+                check(table, readers.get(table / passes % readers.size()), historian, deeds.get(table));
             }
         });
         readers.forEach(Client::close);
+        historian.close();
     }
 
-    private void check(int table, Client reader, List<Deed> deeds) {
+    /** @param historian reaches the snapshots that a window hides from the reader */
+    private void check(int table, Client reader, Client historian, List<Deed> deeds) {
         BiConsumer<Breach, String> report =
                 (breach, detail) -> breaches.add(breach, layout.name(table) + ": " + detail);
         StaleLoads.find(deeds, skew.toNanos() / 1000, detail -> report.accept(Breach.STALE_LOAD, detail));
-        BaseTable loaded = (BaseTable) reader.open(new Witness(freshness, 0, table), Need.HISTORY);
+        BaseTable shown = open(table, reader);
         try {
-            TableCheck check = new TableCheck(FinalTable.read(loaded), deeds, report);
+            FinalTable whole = FinalTable.read(
+                    shown.properties().containsKey("waybill.history.partial") ? open(table, historian) : shown);
+            if (!whole.beginsLike(shown)) {
+                report.accept(Breach.FORKED_HISTORY, "the window does not show the newest part of the history");
+            }
+            TableCheck check = new TableCheck(whole, deeds, report);
             check.run(layout.startingSnapshots(table) > 0);
-            new Refusals(check, deeds, layout.mayShortenHistory())
+            new Refusals(check, deeds, this::mayHaveLostItsBase)
                     .explain((cause, detail) -> refusals.add(cause, layout.name(table) + ": " + detail), report);
             for (Deed deed : deeds) {
                 if (deed.operation() == Operation.MULTI_TABLE) {
@@ -102,6 +114,16 @@ public final class PromiseCheck {
         } catch (NotFoundException e) {
             report.accept(Breach.MISSING_FILE, String.valueOf(e.getMessage()));
         }
+    }
+
+    private BaseTable open(int table, Client client) {
+        return (BaseTable) client.open(new Witness(freshness, 0, table), Need.HISTORY);
+    }
+
+    /** A window hides nothing from Waybill's client, so it excuses none of that client's refusals. */
+    private boolean mayHaveLostItsBase(Deed deed) {
+        return layout.mayExpire()
+                || (layout.hasWindow() && groups.get(deed.event().group()).client() != Group.Client.NATIVE);
     }
 
     private void compareParts(Deed part, boolean landed, BiConsumer<Breach, String> report) {

@@ -9,6 +9,7 @@ import io.waybill.harness.bench.workload.Workload;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /** Finds, for each change that ended as invalid, the change that made it so. A catalog could else refuse at will. */
 final class Refusals {
@@ -19,14 +20,14 @@ final class Refusals {
 
     private final TableCheck table;
     private final List<Deed> commits;
-    private final boolean catalogExpires;
+    private final Predicate<Deed> mayHaveLostItsBase;
 
-    /** @param catalogExpires whether the catalog may take snapshots out of the table's history by itself */
-    Refusals(TableCheck table, List<Deed> deeds, boolean catalogExpires) {
+    /** @param mayHaveLostItsBase whether the catalog may by itself have taken a change's base out of its sight */
+    Refusals(TableCheck table, List<Deed> deeds, Predicate<Deed> mayHaveLostItsBase) {
         this.table = table;
         this.commits =
                 deeds.stream().filter(deed -> deed.operation().isCommit()).toList();
-        this.catalogExpires = catalogExpires;
+        this.mayHaveLostItsBase = mayHaveLostItsBase;
     }
 
     /** @param explained is given the kind of each cause, and its particulars */
@@ -41,7 +42,8 @@ final class Refusals {
                 String kind = Workload.spell(refused.operation()) + " after ";
                 if (cause != null) {
                     explained.accept(kind + Workload.spell(cause.operation()), refused + " after " + cause);
-                } else if (catalogExpires && !refused.effect().files().isEmpty()) {
+                } else if (mayHaveLostItsBase.test(refused)
+                        && !refused.effect().files().isEmpty()) {
                     explained.accept(kind + "the catalog's expiry, perhaps", refused.toString());
                 } else {
                     report.accept(

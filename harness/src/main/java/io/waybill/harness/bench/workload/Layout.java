@@ -87,9 +87,14 @@ public final class Layout {
                         });
     }
 
-    /** Whether they let the catalog expire or hide snapshots by itself. */
-    public boolean mayShortenHistory() {
-        return isOn("waybill.expire.enabled") || properties.containsKey("waybill.history.window");
+    /** Whether they let the catalog expire snapshots by itself during a run. */
+    public boolean mayExpire() {
+        return isOn("waybill.expire.enabled")
+                || (isOn("waybill.managed") && properties.containsKey(TableProperties.MAX_SNAPSHOT_AGE_MS));
+    }
+
+    public boolean hasWindow() {
+        return properties.containsKey("waybill.history.window");
     }
 
     private boolean isOn(String property) {

@@ -214,7 +214,7 @@ class TableCheckTest {
         List<Breach> found = new ArrayList<>();
         TableCheck check = new TableCheck(table, deeds, (breach, _) -> found.add(breach));
         check.run(false);
-        new Refusals(check, deeds, false).explain((_, _) -> {}, (breach, _) -> found.add(breach));
+        new Refusals(check, deeds, _ -> false).explain((_, _) -> {}, (breach, _) -> found.add(breach));
         return found;
     }
 }
