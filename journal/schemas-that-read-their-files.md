@@ -27,7 +27,7 @@ and rollbacks too was [a mistake](bugs/write-across-a-required-column.md).
 
 Footers are read only in tables that have lost a type. A note that lapses in a day would end that cost, but a job can resume from older state.
 
-A file is refused only for a type that its column once had. Judging every column would refuse writers that store a value in their own way. Such a writer is still
+A file that shows its columns is refused only for a type that one of them once had. Judging every column would refuse writers that store a value in their own way. Such a writer is still
 refused if its way is exactly the lost type: one that marks every timestamp as zoned, after a replace took the zone off.
 
 The client's check first covered every update. Differential seed 8 then showed it refusing work across a replace, so it now covers only updates that add files.

@@ -10,5 +10,8 @@
 - **Test:** `ReplacedTypesTest`, with real files of 20 types in three formats. The differential test's reference now expects both refusals.
 - **Cost:** one new kind of row, `T`. Every commit looks for it. A table that has it makes two or three more requests to storage for each new file, for good.
   Neither was timed. The catalog now depends on Parquet's and ORC's footer structures.
-- **Left:** a stock writer's file still lands if the catalog cannot look into it, which is an expected failure in `ReadableSchemasTest`. Types that were lost
+- **Files that show no types** still landed after the first fix, in `ReadableSchemasTest.aFileThatDoesNotShowItsTypesIsRefusedAcrossAReplace`. A file without field ids is now read through the table's
+  name mapping, or else by its columns' names. One that the catalog cannot read is refused. An encrypted table hides even its manifests, so there the change of type is refused, as is a newly required column.
+  Refusing its later commits instead would have stopped the table for good. Tests whose stand-in files follow such a change now give them an Avro header.
+- **Left:** `check-data-files=false` reads no file. Types that were lost
   under an earlier release, or before a register, are not remembered. This fix missed [columns that become required](write-across-a-required-column.md).

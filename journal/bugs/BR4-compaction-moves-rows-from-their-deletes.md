@@ -23,9 +23,8 @@
 - **Cost:** a sink that is idle during a stock rewrite across specs, or that a copy-on-write statement overtakes, stops at its first delete of a moved row.
   Until then each of its commits reads the other specs' data manifests. The job no longer moves old files to a new spec. Nothing was timed.
   The store gains one kind of row, which a node of the last release ignores.
-- **Left:** a move that an earlier release or another catalog landed has no row, so a sink's delete still misses its rows. That is open, at rank 2, and
-  `noDeleteMissesRowsThatMovedBeforeARegister` is expected to fail. The fix left to try is to mark, at a register and in a survey after an upgrade, the specs that retained snapshots moved rows out of.
-  Encrypted snapshots cannot be read, and a transaction that has
+- **Moves that left no row,** as before a register, are closed by [a rule for later specs](repartition-moves-rows-from-their-sink.md).
+- **Left:** encrypted snapshots cannot be read, and a transaction that has
   already deleted its expired files is not checked, since a refusal would break its table.
 - **A hole in the first fix,** found by its tester, a model, with real Flink and Spark: a merge-on-read UPDATE moves a row to the newest spec and removes no file, so the sink's next upsert doubled the key.
   A position delete in one spec beside new rows in another now counts as a move. `aMergeOnReadUpdateMovesRowsToo` failed before.

@@ -6,26 +6,24 @@
 - **Cause:** the checks on new files, on branches and in our client compared only types.
 - **Fix:** `Promotions.unfilled` names the required columns that files may leave without a value, and all three checks ask it.
   - Our Java client does not relabel its files across such a change.
-  - `FormerTypes` notes each column that becomes required. `NewFileTypes` refuses a Parquet data file whose footer counts nulls there, or lacks the column.
-  - `BranchSchemas` refuses a move to such a snapshot unless a branch led to it, and a replace that leaves one under a side branch.
-- **Rejected without a trial:** refusing every file that declares the column optional, which would shut out a writer that declares all columns so. Holding every branch to
-  its head's schema, which would ban `allowIncompatibleChanges`. The manifests' counts of nulls, which a table's metrics mode can turn off.
-- **Test:** `RequiredColumnsTest`. Five of its tests fail without the fix.
-- **Cost:** once a table has required a column, it makes more requests to storage for each new data file, for good. If it has lost a type too, it reads each footer twice.
-  Neither was timed. The client and the check on branches go by schemas, so they also refuse rows that happen to have no null.
-- **Left,** with an expected failure for each:
-  - A stock writer's file lands if it is ORC or Avro, or if its footer does not show the null. Parquet counts no nulls for a struct, list or map, and a member's count includes its parents'.
-  - A rollback within a branch's history can reach nulls that were deleted before the user required the column.
+  - `FormerTypes` notes each column that becomes required. `NewFileTypes` refuses a data file unless it requires that column itself, or its footer rules nulls out.
+    ORC says so for each column. Parquet does by a count of 0 in any member, or by its histogram of definition levels. Avro counts nothing.
+  - `RequiredValues` holds a branch that moves to a snapshot of a laxer schema to the same rule, and a side branch that a replace leaves behind. It skips the manifests that the branch
+    already has, unless the move loses a delete, and the files whose entries count no null.
+- **Options:**
 
-  No fix for either was tried, for lack of time. Columns that became required under an earlier release, or before a register, are not remembered.
+  | Option | Verdict |
+  | --- | --- |
+  | Refuse only the nulls that Parquet's footer proves | The first fix. It let in ORC, Avro, nested columns, and so a Spark stream with our client, whose table object is fresh at each batch |
+  | Judge a branch's move by schemas, and trust its own history | The first fix too. It refused a stale PyIceberg append and an undone rollback, and let a rollback reach deleted nulls |
+  | Refuse every file that declares the column optional | Shuts out a writer that declares all columns so |
+  | Hold every branch to its head's schema | Bans `allowIncompatibleChanges` |
+  | Only the manifests' counts of nulls | A table's metrics mode can turn them off, and Avro has none |
+  | Read Avro's rows | Exact, but a commit would read all of its data. Not tried |
 
-## What the fix's tester found
-
-The tester was a model, with real Spark.
-
-- **A table without a main branch** kept a null on a side branch across the replace, and a fast-forward then published it. `BranchSchemas` knew a replace by its discarding main. It now assumes one where there is no main,
-  which also refuses `requireColumn` on such a table. `aReplaceLeavesNoOldRowsUnderABranchOfATableWithoutMain` failed before.
-- **Open, rank 1: our client does not protect a Spark stream** that writes ORC or Avro. The stream keeps its old schema, but its table object is fresh at each batch. This is the first open case by another route.
-  Left to try: refuse a new file whose manifest entry counts nulls in such a column, and read the schemas of ORC and Avro files.
-- **Open, rank 3, and new with the fix: rows without nulls get 400** if their snapshot names the older schema and is on no branch. That is so for an append through a stale stock PyIceberg object, and for the undoing of a rollback.
-  Left to try: judge a new snapshot by its footers alone. `aRollbackOfRowsThatWereVouchedForCanBeUndone` is expected to fail.
+- **Test:** `RequiredColumnsTest`.
+- **Cost:** while a column that became required stays so, each new data file takes two or three more requests to storage. A rollback across that change reads manifests, and perhaps footers. Neither was timed.
+  Some rows without nulls are refused: in an Avro file that has the column optional, in a Parquet file without histograms where a parent is null, and in a rollback to a file whose nulls a delete file hides.
+- **Left:** a column that became required under an earlier release, or before a register, is checked only in a snapshot that names the older schema.
+- **A hole in the first fix,** found by its tester, a model, with real Spark: a table without a main branch kept a null on a side branch across the replace, and a fast-forward then published it.
+  The check knew a replace by its discarding main. It now assumes one where there is no main. `aReplaceLeavesNoOldRowsUnderABranchOfATableWithoutMain` failed before.

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rewrite takes rows out of a delete's reach, whichever of the two lands first. The table starts with ids 1 to 10. */
 class DeleteReachTest {
@@ -116,14 +115,32 @@ class DeleteReachTest {
     }
 
     @Test
-    void rowsThatNeverWereInItsSpecStopNoSink() {
-        DataFile other = file(evolve());
-        table.newAppend().appendFile(other).commit();
-        rewrite(table, table.currentSnapshot(), other, file(table.spec())).commit();
+    void rowsInALaterSpecStopNoSinkOfOtherKeys() {
+        table.newAppend().appendFile(file(evolve(), 11, 20)).commit();
 
         delete(7);
 
         assertThat(deletesOf(old)).hasSize(1);
+    }
+
+    @Test
+    void rowsInAnEarlierSpecStopNoSinkOfTheNewest() {
+        DataFile own = file(evolve(), 11, 20);
+        table.newAppend().appendFile(own).commit();
+
+        table.newRowDelta().addDeletes(deleteOf(17, table.spec())).commit();
+
+        assertThat(deletesOf(own)).hasSize(1);
+    }
+
+    /** PyIceberg overwrites so. */
+    @Test
+    void noDeleteMissesRowsThatWereDeletedAndInsertedAgain() {
+        table.newDelete().deleteFile(old).commit();
+        DataFile moved = file(evolve());
+        table.newAppend().appendFile(moved).commit();
+
+        assertDeleteIsRefusedOrReaches(moved);
     }
 
     @Test
@@ -167,7 +184,6 @@ class DeleteReachTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A dynamic overwrite does not count as a move", withExceptions = AssertionError.class)
     void noDeleteMissesRowsThatADynamicOverwriteMoved() {
         table.updateSpec().removeField("part").commit();
         DataFile moved = file(table.spec());
@@ -177,7 +193,6 @@ class DeleteReachTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A snapshot without a parent removes no files", withExceptions = AssertionError.class)
     void noDeleteMissesRowsThatAReplaceMoved() {
         TableMetadata before = catalog.load("t");
         PartitionSpec finer = PartitionSpec.builderFor(before.schema())
@@ -196,7 +211,6 @@ class DeleteReachTest {
 
     /** A move that an earlier release landed lacks the same record. */
     @Test
-    @ExpectedToFail(value = "Only a commit to this catalog records a move", withExceptions = AssertionError.class)
     void noDeleteMissesRowsThatMovedBeforeARegister() {
         DataFile moved = file(evolve());
         rewrite(table, start, old, moved).commit();
@@ -275,11 +289,15 @@ class DeleteReachTest {
     }
 
     private DataFile file(PartitionSpec spec) {
+        return file(spec, 1, 10);
+    }
+
+    private DataFile file(PartitionSpec spec, long firstId, long lastId) {
         return DataFiles.builder(spec)
                 .withPath(catalog.touch())
                 .withPartitionPath(firstPartition(spec))
                 .withFileSizeInBytes(1)
-                .withMetrics(ids(1, 10))
+                .withMetrics(ids(firstId, lastId))
                 .build();
     }
 

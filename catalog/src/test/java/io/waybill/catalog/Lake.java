@@ -17,11 +17,14 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.SnapshotUtil;
 
@@ -34,6 +37,20 @@ public final class Lake {
 
     public static DataFile file(Table table) {
         return describe(table).build();
+    }
+
+    /** One that shows the table's schema, as a file must once a column has lost a type or become required. */
+    public static DataFile fileWithColumns(Table table) {
+        OutputFile file = table.io().newOutputFile(table.location() + "/data/" + UUID.randomUUID() + ".avro");
+        try {
+            Avro.write(file).schema(table.schema()).build().close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return describe(table)
+                .withInputFile(file.toInputFile())
+                .withFormat(FileFormat.AVRO)
+                .build();
     }
 
     public static List<DataFile> files(Table table, int count) {

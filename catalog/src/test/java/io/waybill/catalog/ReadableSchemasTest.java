@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static io.waybill.catalog.Lake.file;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Consumer;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's schema reads every file under it, and the table's reads every branch. */
 class ReadableSchemasTest extends OnOneTable {
@@ -147,7 +147,7 @@ class ReadableSchemasTest extends OnOneTable {
         }
 
         assertLands(retype("string", inOneCommit ? empty : _ -> {}));
-        assertLands(commit(Prepared.append(table, file(table))));
+        assertLands(commit(Prepared.append(table, Lake.fileWithColumns(table))));
     }
 
     @Test
@@ -177,7 +177,7 @@ class ReadableSchemasTest extends OnOneTable {
     void mainReturnsToReplacedRowsOnlyWithTheirType() {
         long old = fill("decimal(10,2)");
         assertLands(replace("decimal(10,4)"));
-        land(Prepared.append(table, file(table)));
+        land(Prepared.append(table, Lake.fileWithColumns(table)));
         Consumer<Table> back = t -> t.manageSnapshots().setCurrentSnapshot(old).commit();
 
         assertMisreads(commit(Prepared.of(table, back)));
@@ -186,7 +186,6 @@ class ReadableSchemasTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("A stock client relabels its files, and the catalog cannot look into every file")
     void aFileThatDoesNotShowItsTypesIsRefusedAcrossAReplace() {
         fill("long");
         DataFile opaque = file(table);
@@ -196,9 +195,20 @@ class ReadableSchemasTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the schemas that remain are asked for a dropped column's types",
-            withExceptions = AssertionError.class)
+    void anEncryptedTablesColumnKeepsItsTypeAndItsNulls() {
+        assertLands(retype("int", _ -> {}));
+        table.updateProperties()
+                .set("format-version", "3")
+                .set("encryption.key-id", "master")
+                .commit();
+
+        assertThat(TestCatalog.text(replace("string"))).contains("Column v of an encrypted table");
+        assertThatThrownBy(table.updateSchema().allowIncompatibleChanges().requireColumn("v")::commit)
+                .hasMessageContaining("Column v of an encrypted table");
+        assertLands(replace("long"));
+    }
+
+    @Test
     void aStaleAppendBringsNoNarrowerTypeBackOnceTheWiderSchemaIsRemoved() {
         long first = fill("int");
         table.manageSnapshots().createTag("launch", first).commit();

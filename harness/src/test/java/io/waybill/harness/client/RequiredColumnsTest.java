@@ -3,30 +3,57 @@ package io.waybill.harness.client;
 import static io.waybill.catalog.Lake.assertHolds;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.catalog.Lake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.Transaction;
 import org.apache.iceberg.data.GenericFileWriterFactory;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
+import org.apache.parquet.example.data.Group;
+import org.apache.parquet.example.data.simple.SimpleGroup;
+import org.apache.parquet.hadoop.example.ExampleParquetWriter;
+import org.apache.parquet.io.LocalOutputFile;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.MessageTypeParser;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A column becomes required while writers and old snapshots hold rows without a value for it. */
 class RequiredColumnsTest extends OnACluster {
     private static final Type INT = Types.IntegerType.get();
     private static final NestedField OPTIONAL = optional(1, "price", INT);
     private static final NestedField REQUIRED = OPTIONAL.asRequired();
+
+    @TempDir
+    private Path scratch;
 
     @BeforeEach
     void beginWithAnOptionalColumn() {
@@ -116,7 +143,6 @@ class RequiredColumnsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail("A snapshot that is on no branch is judged by its schema alone")
     void aRollbackOfRowsThatWereVouchedForCanBeUndone() {
         long first = append(write(FileFormat.PARQUET, 5));
         long second = append(write(FileFormat.PARQUET, 6));
@@ -140,17 +166,134 @@ class RequiredColumnsTest extends OnACluster {
         assertHolds(observed, file);
     }
 
-    @Test
-    @ExpectedToFail("The catalog looks for nulls only in Parquet's footers")
-    void aStockWritersNullIsRefusedInAnyFormat() {
-        DataFile file = write(FileFormat.ORC, null);
+    @ParameterizedTest
+    @EnumSource(names = {"PARQUET", "ORC", "AVRO"})
+    void aStockWritersNullIsRefusedInAnyFormat(FileFormat format) {
+        DataFile file = write(format, null);
         replace(REQUIRED);
 
         assertRefused(() -> append(file));
     }
 
+    /** A Spark stream keeps its first schema, and loads the table for each batch. */
+    @ParameterizedTest
+    @EnumSource(names = {"ORC", "AVRO"})
+    void soIsAStreamsThroughOurClient(FileFormat format) {
+        DataFile file = write(format, null);
+        replace(REQUIRED);
+
+        assertRefused(client().table(name).newFastAppend().appendFile(file)::commit);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PARQUET", "ORC", "AVRO"})
+    void soIsANullInANestedColumn(FileFormat format) {
+        Types.StructType struct = Types.StructType.of(optional(2, "net", INT));
+        assertNestedNullIsRefused(format, struct, null, required(1, "price", struct));
+        assertNestedNullIsRefused(
+                format,
+                struct,
+                GenericRecord.create(struct),
+                optional(1, "price", Types.StructType.of(required(2, "net", INT))));
+        assertNestedNullIsRefused(
+                format,
+                Types.ListType.ofOptional(2, INT),
+                Arrays.asList(5, null),
+                optional(1, "price", Types.ListType.ofRequired(2, INT)));
+        assertNestedNullIsRefused(
+                format,
+                Types.MapType.ofOptional(2, 3, INT, INT),
+                Collections.singletonMap(5, null),
+                optional(1, "price", Types.MapType.ofRequired(2, 3, INT, INT)));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"PARQUET", "ORC"})
+    void aNullOrEmptyListHasNoNullElement(FileFormat format) {
+        replace(optional(1, "other", INT));
+        replace(optional(1, "price", Types.ListType.ofOptional(2, INT)));
+        DataFile[] files = {write(format, null), write(format, List.of()), write(format, List.of(5))};
+        replace(optional(1, "price", Types.ListType.ofRequired(2, INT)));
+
+        Arrays.stream(files).forEach(this::append);
+
+        assertHolds(observed, files);
+    }
+
     @Test
-    @ExpectedToFail("A user's word for a branch's rows is taken for its whole history")
+    void aFileWithoutFieldIdsIsJudgedByTheNameMapping() throws IOException {
+        replace(REQUIRED);
+        observed.updateProperties()
+                .set(
+                        TableProperties.DEFAULT_NAME_MAPPING,
+                        "[{\"field-id\": %d, \"names\": [\"cost\"]}]"
+                                .formatted(observed.schema().findField("price").fieldId()))
+                .commit();
+        DataFile without = writeWithoutIds("int32", _ -> {});
+        DataFile with = writeWithoutIds("int32", row -> row.add("cost", 5));
+
+        assertRefused(() -> append(without));
+        append(with);
+        assertHolds(observed, with);
+
+        DataFile ofOldType = writeWithoutIds("int32", row -> row.add("cost", 5));
+        replace(required(1, "price", Types.DoubleType.get()));
+        assertThatThrownBy(() -> append(ofOldType)).hasMessageContaining("written as int, which cannot be read as");
+        append(writeWithoutIds("double", row -> row.add("cost", 5.0)));
+    }
+
+    /** PyIceberg names the schema that its table object has. */
+    @Test
+    void anAppendThatNamesTheOlderSchemaLandsIfItHasValues() {
+        append(write(FileFormat.PARQUET, 5));
+        Transaction stale = observed.newTransaction();
+        stale.newFastAppend().appendFile(write(FileFormat.PARQUET, 6)).commit();
+        Snapshot snapshot = stale.table().currentSnapshot();
+        requireInPlace();
+
+        TableOperations table = ((HasTableOperations) observed).operations();
+        table.commit(
+                table.current(),
+                TableMetadata.buildFrom(table.current())
+                        .setBranchSnapshot(snapshot, "main")
+                        .build());
+
+        assertThat(observed.currentSnapshot().snapshotId()).isEqualTo(snapshot.snapshotId());
+    }
+
+    @Test
+    void aRollbackPastTheDeleteFileOfANullIsRefused() {
+        long old = append(write(FileFormat.PARQUET, null));
+        observed.newRowDelta()
+                .addDeletes(FileMetadata.deleteFileBuilder(observed.spec())
+                        .ofPositionDeletes()
+                        .withPath(Lake.write(observed))
+                        .withFileSizeInBytes(1)
+                        .withRecordCount(1)
+                        .build())
+                .commit();
+        requireInPlace();
+
+        assertRefused(() -> goBackTo(old));
+    }
+
+    @Test
+    void aNewSnapshotOnTopDoesNotHideSuchARollback() {
+        DataFile file = write(FileFormat.PARQUET, null);
+        long old = append(file);
+        observed.newDelete().deleteFile(file).commit();
+        requireInPlace();
+        Transaction fork = observed.newTransaction();
+        fork.manageSnapshots().createBranch("side", old).commit();
+        fork.newAppend()
+                .appendFile(write(FileFormat.PARQUET, 5))
+                .toBranch("side")
+                .commit();
+
+        assertRefused(fork::commitTransaction);
+    }
+
+    @Test
     void aRollbackToANullThatWasDeletedBeforeTheColumnWasRequiredIsRefused() {
         DataFile file = write(FileFormat.PARQUET, null);
         long old = append(file);
@@ -158,6 +301,16 @@ class RequiredColumnsTest extends OnACluster {
         requireInPlace();
 
         assertRefused(() -> goBackTo(old));
+    }
+
+    private void assertNestedNullIsRefused(FileFormat format, Type type, Object value, NestedField stricter) {
+        // So that the column gets new ids.
+        replace(optional(1, "other", INT));
+        replace(optional(1, "price", type));
+        DataFile file = write(format, value);
+        replace(stricter);
+
+        assertRefused(() -> append(file));
     }
 
     private static void assertRefused(Runnable commit) {
@@ -185,7 +338,28 @@ class RequiredColumnsTest extends OnACluster {
         observed.refresh();
     }
 
-    private DataFile write(FileFormat format, Integer price) {
+    private DataFile writeWithoutIds(String type, Consumer<Group> fill) throws IOException {
+        MessageType schema = MessageTypeParser.parseMessageType("message row { optional " + type + " cost; }");
+        Path local = scratch.resolve(UUID.randomUUID() + ".parquet");
+        try (var writer = ExampleParquetWriter.builder(new LocalOutputFile(local))
+                .withType(schema)
+                .build()) {
+            Group row = new SimpleGroup(schema);
+            fill.accept(row);
+            writer.write(row);
+        }
+        String location = observed.location() + "/data/" + local.getFileName();
+        try (var out = observed.io().newOutputFile(location).create()) {
+            Files.copy(local, out);
+        }
+        return DataFiles.builder(observed.spec())
+                .withPath(location)
+                .withFileSizeInBytes(Files.size(local))
+                .withRecordCount(1)
+                .build();
+    }
+
+    private DataFile write(FileFormat format, Object price) {
         var file = observed.io().newOutputFile(format.addExtension(observed.location() + "/data/" + UUID.randomUUID()));
         var writer = new GenericFileWriterFactory.Builder(observed)
                 .dataFileFormat(format)

@@ -2,6 +2,7 @@ package io.waybill.harness.client;
 
 import static io.waybill.catalog.Lake.assertHolds;
 import static io.waybill.catalog.Lake.file;
+import static io.waybill.catalog.Lake.fileWithColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -83,7 +84,7 @@ class ReusedNumbersTest extends OnACluster {
                     return answer;
                 })
                 .table(name);
-        DataFile file = file(table);
+        DataFile file = fileWithColumns(table);
 
         table.newAppend().appendFile(file).commit();
 

@@ -1,14 +1,11 @@
 package io.waybill.harness.differential;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -34,6 +33,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableScan;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.io.CloseableIterable;
 import org.apache.iceberg.io.FileIO;
@@ -43,10 +43,13 @@ import org.apache.iceberg.util.PartitionUtil;
 
 /**
  * A small engine. Its files are text with a row a line, and as in Parquet a value is stored under its column's id.
+ * The text stands in an Avro header, which shows the catalog the schema.
  * Iceberg plans the scans, and so decides which deletes apply and what a partition's values are.
  */
 final class Rows {
     private static final int ID = 1;
+    private static final Schema KEY = new Schema(Types.NestedField.required(ID, "id", Types.LongType.get()));
+    private static final String TEXT = "rows";
 
     /** @param values by column name, without the nulls */
     record Row(int position, Map<String, String> values) {
@@ -94,7 +97,8 @@ final class Rows {
                 .add(row));
         List<DataFile> files = new ArrayList<>();
         partitions.forEach((partition, own) -> files.add(DataFiles.builder(spec)
-                .withPath(store(own.stream().map(row -> line(schema, row)).toList()))
+                .withPath(
+                        store(schema, own.stream().map(row -> line(schema, row)).toList()))
                 .withFormat(FileFormat.PARQUET)
                 .withPartition(partition)
                 .withFileSizeInBytes(1)
@@ -111,7 +115,7 @@ final class Rows {
             positionDeletesOf(from).forEach(earlier -> positions.addAll(lines(io, earlier)));
             file.withFormat(FileFormat.PUFFIN).withContentOffset(0).withContentSizeInBytes(1);
         }
-        return file.withPath(store(positions))
+        return file.withPath(store(KEY, positions))
                 .withReferencedDataFile(from.file().location())
                 .withRecordCount(positions.size())
                 .build();
@@ -120,7 +124,7 @@ final class Rows {
     DeleteFile deleteByKey(Scanned from, Row row) {
         return deletesIn(from)
                 .ofEqualityDeletes(ID)
-                .withPath(store(List.of(Long.toString(row.id()))))
+                .withPath(store(KEY, List.of(Long.toString(row.id()))))
                 .withMetrics(metricsOf(List.of(row.values())))
                 .build();
     }
@@ -211,10 +215,15 @@ final class Rows {
                 .withFileSizeInBytes(1);
     }
 
-    private String store(List<String> lines) {
+    private String store(Schema schema, List<String> lines) {
         String location = prefix + "-" + written.size() + ".rows";
-        try (OutputStream out = io.newOutputFile(location).createOrOverwrite()) {
-            out.write(String.join("\n", lines).getBytes(UTF_8));
+        try {
+            Avro.write(io.newOutputFile(location))
+                    .schema(schema)
+                    .meta(TEXT, String.join("\n", lines))
+                    .overwrite()
+                    .build()
+                    .close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -223,8 +232,8 @@ final class Rows {
     }
 
     private static List<String> lines(FileIO io, ContentFile<?> file) {
-        try (InputStream in = io.newInputFile(file.location()).newStream()) {
-            return new String(in.readAllBytes(), UTF_8).lines().toList();
+        try (var in = new DataFileStream<>(io.newInputFile(file.location()).newStream(), new GenericDatumReader<>())) {
+            return in.getMetaString(TEXT).lines().toList();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

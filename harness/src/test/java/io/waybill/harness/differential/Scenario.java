@@ -30,7 +30,6 @@ import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.CommitStateUnknownException;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.exceptions.ValidationException;
 import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.util.ManifestFileUtil;
 import org.apache.iceberg.util.SnapshotUtil;
@@ -261,11 +260,11 @@ final class Scenario implements Closeable {
             // Whether it looks at that manifest depends on how each side has merged its own. It must have changed
             // nothing.
             run.expected.end(run.actual.failure);
-        } else if (run.actual.failure instanceof ValidationException refusal
-                && refusal.getMessage().endsWith("Write the files again")
+        } else if (run.actual.failure instanceof CleanableFailure
+                && run.actual.failure.getMessage().matches(".*(Write the files|write the rows) again")
                 && reference.hasNarrowedSince(run.expected.base)) {
             // A replace has narrowed a column under the job. Iceberg's client lands its files, which are then misread.
-            run.expected.end(refusal);
+            run.expected.end(run.actual.failure);
         } else if (run.order.kind() != Kind.REPLACE) {
             run.expected.commit();
         } else if (run.actual.failure instanceof CommitFailedException && run.expected.base < before) {

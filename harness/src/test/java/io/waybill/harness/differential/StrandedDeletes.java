@@ -58,9 +58,12 @@ final class StrandedDeletes {
 
     private boolean missesMovedRows(TableMetadata table, DeleteFile deletes, Snapshot parent) {
         return deletes.content() == FileContent.EQUALITY_DELETES
-                && leftSpecs.contains(deletes.specId())
+                && table.spec(deletes.specId()).isPartitioned()
                 && parent.dataManifests(io).stream()
                         .filter(manifest -> manifest.partitionSpecId() != deletes.specId())
+                        .filter(manifest -> leftSpecs.contains(deletes.specId())
+                                || manifest.partitionSpecId() > deletes.specId()
+                                || manifest.partitionSpecId() == table.defaultSpecId())
                         .flatMap(it -> Rows.all(ManifestFiles.read(it, io, table.specsById())).stream())
                         .anyMatch(file -> idIn(file.lowerBounds()) <= idIn(deletes.upperBounds())
                                 && idIn(deletes.lowerBounds()) <= idIn(file.upperBounds()));

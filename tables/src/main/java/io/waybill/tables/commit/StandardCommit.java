@@ -21,6 +21,7 @@ import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.WriteKind;
 import io.waybill.tables.commit.schema.BranchSchemas;
 import io.waybill.tables.commit.schema.NewFileTypes;
+import io.waybill.tables.commit.schema.RequiredValues;
 import io.waybill.tables.commit.validation.SentChecks;
 import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
@@ -64,6 +65,7 @@ public final class StandardCommit implements Change {
     private final GainedCompactions gained;
     private final DefinitionsInUse inUse;
     private final NewFileTypes fileTypes;
+    private final RequiredValues requiredValues;
     private final Sender sender;
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
@@ -97,6 +99,7 @@ public final class StandardCommit implements Change {
                 warehouse,
                 () -> newFilesWithColumns().map(FileEntry::path),
                 () -> newFilesWithColumns().filter(FileEntry::isData).map(FileEntry::path));
+        this.requiredValues = new RequiredValues(snapshots.manifests());
         this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
@@ -304,7 +307,9 @@ public final class StandardCommit implements Change {
         }
         inUse.require(draft, before, movedTo);
         BranchSchemas.require(draft, before, updates, parents);
-        fileTypes.require(draft);
+        requiredValues.require(draft, before, updates);
+        fileTypes.require(
+                draft, RequiredValues.unknownTo(sent.values().stream().map(SentSnapshot::sent), draft, before));
         if (before != null && !before.equals(draft.definition())) {
             Encryption.requireKeysKept(before, draft, updates);
         }

@@ -6,21 +6,26 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.memory.Reservation;
 import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import org.apache.avro.NameValidator;
-import org.apache.avro.Schema;
-import org.apache.avro.file.DataFileConstants;
-import org.apache.iceberg.avro.AvroSchemaUtil;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 
-/** The types with which a Parquet, ORC or Avro file was written. It goes by the file's bytes, and not by its name. */
+/** Reads the footers of Parquet, ORC and Avro files, each once. It goes by a file's bytes, and not by its name. */
 public final class Footers {
     static final Type STRUCT = Types.StructType.of();
     static final Type LIST = Types.ListType.ofOptional(0, STRUCT);
     static final Type MAP = Types.MapType.ofOptional(0, 1, STRUCT, STRUCT);
 
-    static final int HEAP_BYTES_PER_COLUMN = 100;
+    public static final Footer OPAQUE = new Footer.Builder().build();
 
     /** Enough for most footers. */
     private static final int END_BYTES = 32 << 10;
@@ -30,42 +35,58 @@ public final class Footers {
         byte[] read(int length);
     }
 
-    private interface Reader<T> {
-        Map<Integer, T> read(byte[] last, End end) throws IOException;
+    private final Warehouse warehouse;
+    private final Map<String, Footer> byPath = new ConcurrentHashMap<>();
+
+    /** A writer's files nearly all have the same columns, so they share one list. */
+    private final Map<List<Footer.Column>, List<Footer.Column>> schemas = new ConcurrentHashMap<>();
+
+    public Footers(Warehouse warehouse) {
+        this.warehouse = warehouse;
     }
 
-    private Footers() {}
-
-    /**
-     * By field id. It has none for a file that is missing, encrypted or not understood, or whose columns have no ids.
-     * Of a nested type, only the kind counts.
-     */
-    public static Map<Integer, Type> typesIn(String path, Warehouse warehouse) {
-        return read(
-                path,
-                warehouse,
-                (last, end) -> ParquetFooter.ends(last)
-                        ? ParquetFooter.types(end)
-                        : OrcFooter.ends(last) ? OrcFooter.types(end) : avroTypes(path, warehouse));
+    /** The distinct footers of some files, each with the first file that has it. */
+    public Map<Footer, String> of(Stream<String> files) {
+        List<String> paths = files.distinct().toList();
+        List<String> unread =
+                paths.stream().filter(path -> !byPath.containsKey(path)).toList();
+        warehouse.parallel().forEach(unread, path -> byPath.put(path, keep(Reservation.apart(() -> read(path)))));
+        Map<Footer, String> distinct = new LinkedHashMap<>();
+        paths.forEach(path -> distinct.putIfAbsent(byPath.get(path), path));
+        return distinct;
     }
 
-    /** By field id, whether a column is known to hold nulls. It has none for those files either, nor for any but Parquet. */
-    public static Map<Integer, Boolean> nullsIn(String path, Warehouse warehouse) {
-        return read(path, warehouse, (last, end) -> ParquetFooter.ends(last) ? ParquetFooter.nulls(end) : Map.of());
+    private Footer keep(Footer footer) {
+        List<Footer.Column> shared = schemas.putIfAbsent(footer.columns(), footer.columns());
+        long columnBytes = shared != null
+                ? 0
+                : footer.columns().stream().mapToLong(Footer.Column::heapBytes).sum();
+        Reservation.take(columnBytes + footer.nullable().size() / Byte.SIZE);
+        return shared == null ? footer : new Footer(shared, footer.nullable());
     }
 
-    private static <T> Map<Integer, T> read(String path, Warehouse warehouse, Reader<T> reader) {
-        return Reservation.apart(() -> {
-            try {
-                byte[] last = warehouse.readEnd(path, END_BYTES);
-                End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
-                return reader.read(last, end);
-            } catch (StorageException e) {
-                throw e;
-            } catch (IOException | RuntimeException | StackOverflowError _) {
-                return Map.of();
+    private Footer read(String path) {
+        if (!warehouse.checksDataFiles()) {
+            return OPAQUE;
+        }
+        try {
+            byte[] last = warehouse.readEnd(path, END_BYTES);
+            End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
+            if (ParquetFooter.ends(last)) {
+                return ParquetFooter.read(end);
             }
-        });
+            return OrcFooter.ends(last) ? OrcFooter.read(end) : AvroHeader.read(AvroFile.fetch(path, warehouse));
+        } catch (StorageException e) {
+            throw e;
+        } catch (IOException | RuntimeException | StackOverflowError _) {
+            return OPAQUE;
+        }
+    }
+
+    /** How a table finds its columns in a file without field ids: by its name mapping, or else by their own names. */
+    public static NameMapping mappingOf(TableMetadata table) {
+        String json = table.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+        return json == null ? MappingUtil.create(table.schema()) : NameMappingParser.fromJson(json);
     }
 
     /** The reverse of {@link Promotions#nameOf}. */
@@ -80,15 +101,5 @@ public final class Footers {
 
     static Type timestamp(boolean inNanos, boolean withZone) {
         return typeNamed((withZone ? "timestamptz" : "timestamp") + (inNanos ? "_ns" : ""));
-    }
-
-    private static Map<Integer, Type> avroTypes(String path, Warehouse warehouse) {
-        Schema schema = new Schema.Parser(NameValidator.NO_VALIDATION)
-                .setValidateDefaults(false)
-                .parse(AvroFile.fetch(path, warehouse).metadata().get(DataFileConstants.SCHEMA));
-        // Iceberg would number the columns itself.
-        return schema.getFields().stream().allMatch(AvroSchemaUtil::hasFieldId)
-                ? Promotions.typesOf(AvroSchemaUtil.toIceberg(schema))
-                : Map.of();
     }
 }

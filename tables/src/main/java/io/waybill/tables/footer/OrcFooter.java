@@ -1,6 +1,7 @@
 package io.waybill.tables.footer;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
@@ -31,11 +32,19 @@ final class OrcFooter {
     /** The postscript, and the file's last byte, which gives its length. */
     private static final int MAX_TRAILER_BYTES = 256;
 
+    private static final int HEAP_BYTES_PER_MEMBER = 100;
     private static final int CHUNK_HEADER_BYTES = 3;
     private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
 
     /** A message takes two bytes at least in a footer, and about a hundred once it is parsed. */
     private static final int HEAP_BYTES_PER_BYTE = 50;
+
+    private final Footer.Builder columns = new Footer.Builder();
+
+    /** By ORC's number for a column, which counts the root too: what its parent says of it. */
+    private final Map<Integer, Member> members = new HashMap<>();
+
+    private record Member(int parent, String name) {}
 
     private OrcFooter() {}
 
@@ -43,7 +52,7 @@ final class OrcFooter {
         return new String(last, ISO_8859_1).startsWith(MAGIC, last.length - 1 - MAGIC.length());
     }
 
-    static Map<Integer, Type> types(Footers.End end) throws IOException {
+    static Footer read(Footers.End end) throws IOException {
         byte[] last = end.read(MAX_TRAILER_BYTES);
         int trailer = 1 + Byte.toUnsignedInt(last[last.length - 1]);
         var script = OrcProto.PostScript.parseFrom(Arrays.copyOfRange(last, last.length - trailer, last.length - 1));
@@ -51,31 +60,56 @@ final class OrcFooter {
         byte[] bytes = end.read(length);
         byte[] footer = inflate(
                 Arrays.copyOfRange(bytes, bytes.length - length, bytes.length - trailer), script.getCompression());
-        return types(CodedInputStream.newInstance(footer));
+        return new OrcFooter().parse(CodedInputStream.newInstance(footer));
     }
 
-    /** A column at a time, without the stripes and statistics around them. */
-    private static Map<Integer, Type> types(CodedInputStream footer) throws IOException {
-        Map<Integer, Type> types = new HashMap<>();
+    /** A column at a time, without the stripes around them. */
+    private Footer parse(CodedInputStream footer) throws IOException {
+        int types = 0;
+        int statistics = 0;
         for (int tag = footer.readTag(); tag != 0; tag = footer.readTag()) {
-            if (WireFormat.getTagFieldNumber(tag) != OrcProto.Footer.TYPES_FIELD_NUMBER) {
+            int field = WireFormat.getTagFieldNumber(tag);
+            if (field != OrcProto.Footer.TYPES_FIELD_NUMBER && field != OrcProto.Footer.STATISTICS_FIELD_NUMBER) {
                 footer.skipField(tag);
                 continue;
             }
             byte[] message = footer.readByteArray();
             long parsed = (long) HEAP_BYTES_PER_BYTE * message.length;
-            Reservation.take(Footers.HEAP_BYTES_PER_COLUMN + parsed);
-            OrcProto.Type column = OrcProto.Type.parseFrom(message);
-            Map<String, String> attributes = new HashMap<>();
-            column.getAttributesList().forEach(pair -> attributes.put(pair.getKey(), pair.getValue()));
-            String id = attributes.get("iceberg.id");
-            Type type = id == null ? null : typeOf(column, attributes);
-            if (type != null) {
-                types.put(Integer.valueOf(id), type);
+            Reservation.take(parsed);
+            if (field == OrcProto.Footer.TYPES_FIELD_NUMBER) {
+                addType(types++, OrcProto.Type.parseFrom(message));
+            } else {
+                addStatistics(statistics++, OrcProto.ColumnStatistics.parseFrom(message));
             }
             Reservation.giveBack(parsed);
         }
-        return types;
+        return columns.build();
+    }
+
+    private void addType(int number, OrcProto.Type column) {
+        int index = Footer.ROOT;
+        if (number > 0) {
+            Map<String, String> attributes = new HashMap<>();
+            column.getAttributesList().forEach(pair -> attributes.put(pair.getKey(), pair.getValue()));
+            Member member = requireNonNull(members.remove(number));
+            String id = attributes.get("iceberg.id");
+            index = columns.add(
+                    member.parent, member.name, id == null ? null : Integer.valueOf(id), typeOf(column, attributes));
+            columns.setNullable(index, !Boolean.parseBoolean(attributes.get("iceberg.required")));
+        }
+        Reservation.take((long) HEAP_BYTES_PER_MEMBER * column.getSubtypesCount());
+        for (int i = 0; i < column.getSubtypesCount(); i++) {
+            members.put(
+                    column.getSubtypes(i),
+                    new Member(index, i < column.getFieldNamesCount() ? column.getFieldNames(i) : ""));
+        }
+    }
+
+    /** ORC stores nothing for the members of a null, so a column's nulls are its own. */
+    private void addStatistics(int number, OrcProto.ColumnStatistics statistics) {
+        if (number > 0 && statistics.hasHasNull()) {
+            columns.setNullable(number - 1, statistics.getHasNull());
+        }
     }
 
     /** Each chunk starts with its length, doubled, and one more if it is not compressed. */

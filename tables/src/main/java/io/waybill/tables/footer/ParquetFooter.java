@@ -1,5 +1,6 @@
 package io.waybill.tables.footer;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -8,10 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.OptionalInt;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
@@ -20,6 +18,8 @@ import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.SizeStatistics;
+import org.apache.parquet.format.Statistics;
 import org.jspecify.annotations.Nullable;
 import shaded.parquet.org.apache.thrift.TException;
 import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
@@ -27,7 +27,7 @@ import shaded.parquet.org.apache.thrift.protocol.TField;
 import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
 import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
-/** Parquet's types as Iceberg's, by the table spec's appendix, and which columns hold nulls. */
+/** Parquet's types as Iceberg's, by the table spec's appendix, and which columns may hold nulls. */
 final class ParquetFooter {
     private static final String MAGIC = "PAR1";
 
@@ -40,25 +40,26 @@ final class ParquetFooter {
 
     private static final short ROW_GROUPS = FileMetaData._Fields.ROW_GROUPS.getThriftFieldId();
 
-    private interface Reader<T> {
-        T read(TCompactProtocol footer) throws TException;
-    }
+    private final TCompactProtocol footer;
+    private final Footer.Builder columns = new Footer.Builder();
+    private final List<OptionalColumn> optional = new ArrayList<>();
+    private int leaves;
 
-    private ParquetFooter() {}
+    /**
+     * @param firstLeaf with {@code endLeaf}, the range of the chunks that hold it or its members
+     * @param level the definition level of a value for which this column, and no parent, is null
+     */
+    private record OptionalColumn(int index, int firstLeaf, int endLeaf, int level) {}
+
+    private ParquetFooter(TCompactProtocol footer) {
+        this.footer = footer;
+    }
 
     static boolean ends(byte[] last) {
         return new String(last, ISO_8859_1).endsWith(MAGIC);
     }
 
-    static Map<Integer, Type> types(Footers.End end) throws IOException {
-        return read(end, ParquetFooter::typesIn);
-    }
-
-    static Map<Integer, Boolean> nulls(Footers.End end) throws IOException {
-        return read(end, ParquetFooter::nullsIn);
-    }
-
-    private static <T> T read(Footers.End end, Reader<T> reader) throws IOException {
+    static Footer read(Footers.End end) throws IOException {
         byte[] trailer = end.read(TRAILER_BYTES);
         int length = ByteBuffer.wrap(trailer).order(LITTLE_ENDIAN).getInt(trailer.length - TRAILER_BYTES);
         byte[] bytes = end.read(Math.addExact(length, TRAILER_BYTES));
@@ -68,84 +69,84 @@ final class ParquetFooter {
         }
         try {
             var footer = new TIOStreamTransport(new ByteArrayInputStream(bytes, start, length));
-            return reader.read(new TCompactProtocol(footer, length, length));
+            return new ParquetFooter(new TCompactProtocol(footer, length, length)).parse();
         } catch (TException e) {
             throw new IOException(e);
         }
     }
 
-    /** A column at a time, and no further than the schema: the row groups after it can take far more memory. */
-    private static Map<Integer, Type> typesIn(TCompactProtocol footer) throws TException {
+    /** A column and a row group at a time, since the whole can take far more memory. */
+    private Footer parse() throws TException {
         footer.readStructBegin();
-        skipTo(SCHEMA, footer);
-        Map<Integer, Type> types = new HashMap<>();
-        for (int left = footer.readListBegin().size; left > 0; left--) {
-            Reservation.take(Footers.HEAP_BYTES_PER_COLUMN);
-            SchemaElement column = new SchemaElement();
-            column.read(footer);
-            Type type = column.isSetField_id() ? typeOf(column) : null;
-            if (type != null) {
-                types.put(column.getField_id(), type);
-            }
-        }
-        return types;
-    }
-
-    /** A count takes in the nulls of a column's parents, so it tells only where all of those are required. */
-    private static Map<Integer, Boolean> nullsIn(TCompactProtocol footer) throws TException {
-        footer.readStructBegin();
-        skipTo(SCHEMA, footer);
+        skipTo(SCHEMA);
         footer.readListBegin();
-        SchemaElement root = new SchemaElement();
-        root.read(footer);
-        Map<Integer, Boolean> nulls = new HashMap<>();
-        List<OptionalInt> leaves = new ArrayList<>();
-        readMembers(root, true, footer, nulls, leaves);
-        skipTo(ROW_GROUPS, footer);
-        Reservation.take((long) HEAP_BYTES_PER_CHUNK * leaves.size());
+        readMembers(nextElement(), Footer.ROOT, 0);
+        skipTo(ROW_GROUPS);
+        Reservation.take((long) HEAP_BYTES_PER_CHUNK * leaves);
         for (int left = footer.readListBegin().size; left > 0; left--) {
             RowGroup rows = new RowGroup();
             rows.read(footer);
-            for (int i = 0; i < leaves.size(); i++) {
-                ColumnMetaData chunk = rows.getColumns().get(i).getMeta_data();
-                if (chunk != null
-                        && chunk.isSetStatistics()
-                        && chunk.getStatistics().getNull_count() > 0) {
-                    leaves.get(i).ifPresent(id -> nulls.put(id, true));
+            for (OptionalColumn column : optional) {
+                if (rows.getColumns().subList(column.firstLeaf, column.endLeaf).stream()
+                        .noneMatch(chunk -> rulesOut(column.level, chunk.getMeta_data()))) {
+                    columns.setNullable(column.index, true);
                 }
             }
         }
-        return nulls;
+        return columns.build();
     }
 
-    /** @param leaves gets each primitive column in order, with its id if its count of nulls is its own */
-    private static void readMembers(
-            SchemaElement group,
-            boolean isAlwaysThere,
-            TCompactProtocol footer,
-            Map<Integer, Boolean> nulls,
-            List<OptionalInt> leaves)
-            throws TException {
+    /** A count of nulls takes in every level of a nested column. Only a histogram tells them apart. */
+    private static boolean rulesOut(int level, @Nullable ColumnMetaData chunk) {
+        if (chunk == null) {
+            return false;
+        }
+        Statistics counts = chunk.getStatistics();
+        SizeStatistics sizes = chunk.getSize_statistics();
+        return chunk.getNum_values() == 0
+                || (counts != null && counts.isSetNull_count() && counts.getNull_count() == 0)
+                || (sizes != null
+                        && level < sizes.getDefinition_level_histogramSize()
+                        && sizes.getDefinition_level_histogram().get(level) == 0);
+    }
+
+    /** @param level the definition level of a value for which the group is there */
+    private void readMembers(SchemaElement group, int parent, int level) throws TException {
+        Type kind = typeOf(group);
         for (int left = group.getNum_children(); left > 0; left--) {
-            Reservation.take(Footers.HEAP_BYTES_PER_COLUMN);
-            SchemaElement member = new SchemaElement();
-            member.read(footer);
-            if (member.isSetField_id()) {
-                nulls.put(member.getField_id(), false);
-            }
+            SchemaElement member = nextElement();
+            // Lists and maps have a repeated group around their members, which is no column.
+            boolean isWrapper = member.getRepetition_type() == FieldRepetitionType.REPEATED
+                    && (Footers.MAP.equals(kind) || (Footers.LIST.equals(kind) && member.getNum_children() == 1))
+                    && !member.isSetField_id();
+            int index = isWrapper
+                    ? parent
+                    : columns.add(
+                            parent,
+                            member.getName(),
+                            member.isSetField_id() ? member.getField_id() : null,
+                            typeOf(member));
+            int firstLeaf = leaves;
             if (member.isSetType()) {
-                leaves.add(
-                        isAlwaysThere && member.isSetField_id()
-                                ? OptionalInt.of(member.getField_id())
-                                : OptionalInt.empty());
+                leaves++;
             } else {
-                boolean isRequired = member.getRepetition_type() == FieldRepetitionType.REQUIRED;
-                readMembers(member, isAlwaysThere && isRequired, footer, nulls, leaves);
+                readMembers(
+                        member, index, member.getRepetition_type() == FieldRepetitionType.REQUIRED ? level : level + 1);
+            }
+            checkArgument(leaves > firstLeaf, "A group has no members");
+            if (member.getRepetition_type() == FieldRepetitionType.OPTIONAL) {
+                optional.add(new OptionalColumn(index, firstLeaf, leaves, level));
             }
         }
     }
 
-    private static void skipTo(short id, TCompactProtocol footer) throws TException {
+    private SchemaElement nextElement() throws TException {
+        SchemaElement element = new SchemaElement();
+        element.read(footer);
+        return element;
+    }
+
+    private void skipTo(short id) throws TException {
         for (TField field = footer.readFieldBegin(); field.id != id; field = footer.readFieldBegin()) {
             TProtocolUtil.skip(footer, field.type);
         }

@@ -1,2 +1,2 @@
-/** Reads the types of a data file's columns from the file itself. */
+/** Reads the types of a data file's columns, and which of them may hold nulls, from the file itself. */
 package io.waybill.tables.footer;

@@ -3,6 +3,7 @@ package io.waybill.tables.footer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.waybill.tables.files.Parallel;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.orc.OrcProto;
@@ -51,7 +54,9 @@ class DamagedFootersTest {
 
     private Map<Integer, Type> typesIn(byte[] file) {
         io.addFile(PATH, file);
-        return Footers.typesIn(PATH, warehouse);
+        return Iterables.getOnlyElement(
+                        new Footers(warehouse).of(Stream.of(PATH)).keySet())
+                .types(NameMapping::empty);
     }
 
     private static byte[] parquet() throws IOException {
@@ -68,6 +73,10 @@ class DamagedFootersTest {
 
     private static byte[] orc() {
         byte[] footer = OrcProto.Footer.newBuilder()
+                .addTypes(OrcProto.Type.newBuilder()
+                        .setKind(OrcProto.Type.Kind.STRUCT)
+                        .addSubtypes(1)
+                        .addFieldNames("v"))
                 .addTypes(OrcProto.Type.newBuilder()
                         .setKind(OrcProto.Type.Kind.LONG)
                         .addAttributes(OrcProto.StringPair.newBuilder()

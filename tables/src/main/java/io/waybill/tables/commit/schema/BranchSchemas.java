@@ -15,9 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SnapshotRef;
@@ -55,61 +53,14 @@ public final class BranchSchemas {
                                 .formatted(name, misread.get()));
             }
         }
-        if (before != null) {
-            boolean keepsSchema = before.schemaJson().equals(draft.definition().schemaJson());
-            (keepsSchema ? refsSetBy(updates) : draft.refs().keySet())
-                    .forEach(name -> requireValues(name, draft, before, parents));
-        }
     }
 
-    /**
-     * Iceberg lets a user require a column on their word that the table's rows have values. That word does not cover rows
-     * which a replace leaves behind, or which no branch had.
-     */
-    private static void requireValues(String branch, Draft draft, Definition before, Parents parents) {
-        Schema current = draft.definition().metadata().schema();
-        SnapshotInfo head = headOf(branch, draft);
-        Schema named = head == null ? null : SnapshotSchema.of(head, draft.definition());
-        if (head == null || named == null || named.schemaId() == current.schemaId()) {
-            return;
-        }
-        Set<Integer> newlyRequired = Promotions.unfilled(
-                        Promotions.nullsOf(before.metadata().schema()), current)
-                .collect(Collectors.toSet());
-        Optional<Integer> unfilled = Promotions.unfilled(Promotions.nullsOf(named), current)
-                .filter(id -> newlyRequired.contains(id)
-                        ? !isNew(head, draft) && mayBeAReplace(draft)
-                        : !wasOnABranch(head, draft))
-                .findFirst();
-        if (unfilled.isPresent() && hasRows(draft.lineage(), head, parents)) {
-            throw Refusal.badRequest(
-                    "Branch %s would hold files in which %s. Make the column optional first, write the rows again, or keep them under a tag"
-                            .formatted(branch, Promotions.describeUnfilled(unfilled.get(), current)));
-        }
-    }
-
-    /** Without a main branch, a replace looks like any change of schema. */
-    private static boolean mayBeAReplace(Draft draft) {
-        SnapshotRef old = draft.baseRefs().get(SnapshotRef.MAIN_BRANCH);
-        return old == null || !leadsTo(old.snapshotId(), draft.headOf(SnapshotRef.MAIN_BRANCH), draft.lineage());
-    }
-
-    private static boolean wasOnABranch(SnapshotInfo snapshot, Draft draft) {
-        return draft.baseRefs().values().stream()
-                .anyMatch(ref -> ref.isBranch() && leadsTo(snapshot.id(), ref.snapshotId(), draft.lineage()));
-    }
-
-    private static boolean leadsTo(long snapshotId, @Nullable Long headId, Lineage table) {
-        Lineage.Landed snapshot = table.landed(snapshotId);
-        return Objects.equals(snapshotId, headId) || (snapshot != null && table.isAncestor(snapshot, headId));
-    }
-
-    private static boolean isNew(SnapshotInfo snapshot, Draft draft) {
+    static boolean isNew(SnapshotInfo snapshot, Draft draft) {
         return !new Lineage(draft.tableId(), draft.lineage().rows().before()).retains(snapshot.id());
     }
 
     /** Null unless the ref is a branch. */
-    private static @Nullable SnapshotInfo headOf(String name, Draft draft) {
+    static @Nullable SnapshotInfo headOf(String name, Draft draft) {
         SnapshotRef ref = draft.refs().get(name);
         return ref == null || ref.isTag() ? null : draft.lineage().snapshot(ref.snapshotId());
     }
@@ -140,7 +91,7 @@ public final class BranchSchemas {
                         .anyMatch(it -> it.isData() && it.hasLiveFiles());
     }
 
-    private static List<String> refsSetBy(List<MetadataUpdate> updates) {
+    static List<String> refsSetBy(List<MetadataUpdate> updates) {
         return updates.stream()
                 .filter(MetadataUpdate.SetSnapshotRef.class::isInstance)
                 .map(update -> ((MetadataUpdate.SetSnapshotRef) update).name())

@@ -5,6 +5,8 @@ import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Promotions;
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.Encryption;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
@@ -29,8 +31,23 @@ final class FormerTypes {
 
     private FormerTypes() {}
 
+    /** Those that were lost before this version, and that its schema would misread. */
+    static SetMultimap<Integer, Type> unreadableIn(Draft draft) {
+        SetMultimap<Integer, Type> types = before(draft);
+        types.entries().removeIf(it -> reads(draft.definition().metadata(), it.getKey(), it.getValue()));
+        return types;
+    }
+
+    private static boolean reads(TableMetadata table, int columnId, Type former) {
+        Types.NestedField column = table.schema().findField(columnId);
+        return column == null
+                || (former.equals(NULL)
+                        ? column.isOptional()
+                        : Promotions.allows(table, columnId, former, column.type()));
+    }
+
     /** By field id, as of the version before this one. Most tables have none. */
-    static SetMultimap<Integer, Type> before(Draft draft) {
+    private static SetMultimap<Integer, Type> before(Draft draft) {
         SetMultimap<Integer, Type> types = LinkedHashMultimap.create();
         byte[] row = draft.lineage().rows().before().get(key(draft));
         if (row != null) {
@@ -52,6 +69,15 @@ final class FormerTypes {
                         Promotions.nullsOf(before.metadata().schema()), after.schema())
                 .toList();
         if (!lost.isEmpty() || !required.isEmpty()) {
+            if (Encryption.isOn(before)) {
+                int id = lost.isEmpty()
+                        ? required.getFirst()
+                        : lost.keySet().iterator().next();
+                throw Refusal.badRequest(
+                        "Column %s of an encrypted table can neither lose its type nor become required, since the catalog could not tell"
+                                        .formatted(after.schema().findColumnName(id))
+                                + " which files a running job wrote before. Drop it and add one that is optional or has a default, or create a new table");
+            }
             SetMultimap<Integer, Type> all = before(draft);
             required.forEach(id -> all.put(id, NULL));
             lost.forEach((id, type) -> all.put(id, Footers.typeNamed(Promotions.nameOf(type))));

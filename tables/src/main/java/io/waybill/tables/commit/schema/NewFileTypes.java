@@ -1,114 +1,94 @@
 package io.waybill.tables.commit.schema;
 
-import static java.util.Objects.requireNonNull;
-
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Draft;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a request's new files if they were written with {@link FormerTypes} that the table cannot read, or leave a
- * column that has become required without a value. Only a file itself can tell:
- * Iceberg's library gives a snapshot and its manifests the schema that the table has at the commit,
- * whichever the rows were written with. A table that has lost no type reads no file.
+ * Refuses a request's new files unless they show that they have none of the {@link FormerTypes} that the table cannot
+ * read, and a value in each column that has become required. Only a file itself can tell: Iceberg's library gives a
+ * snapshot and its manifests the schema that the table has at the commit, whichever the rows were written with. A table
+ * that has lost no type reads no file.
  */
 public final class NewFileTypes {
-    private final Warehouse warehouse;
+    private final Footers footers;
     private final Supplier<Stream<String>> paths;
     private final Supplier<Stream<String>> dataPaths;
-
-    /** By path, the file's columns that have one of the {@link #sought} types. */
-    private final Map<String, Map<Integer, Type>> found = new ConcurrentHashMap<>();
-
-    /** By path, a data file's columns, and whether each has become required and yet holds nulls. */
-    private final Map<String, Map<Integer, Boolean>> nulls = new ConcurrentHashMap<>();
-
-    private @Nullable SetMultimap<Integer, Type> sought;
 
     /**
      * @param paths the request's new data files and equality deletes
      * @param dataPaths the data files alone
      */
     public NewFileTypes(Warehouse warehouse, Supplier<Stream<String>> paths, Supplier<Stream<String>> dataPaths) {
-        this.warehouse = warehouse;
-        this.paths = paths;
-        this.dataPaths = dataPaths;
+        this.footers = new Footers(warehouse);
+        this.paths = warehouse.checksDataFiles() ? paths : Stream::empty;
+        this.dataPaths = warehouse.checksDataFiles() ? dataPaths : Stream::empty;
     }
 
     /** Reads each file once, which is best done before the table is locked. */
     public void read(Draft draft) {
-        SetMultimap<Integer, Type> former = FormerTypes.before(draft);
-        if (!former.equals(sought)) {
-            found.clear();
-            nulls.clear();
-            sought = former;
-        }
-        if (!former.values().stream().allMatch(FormerTypes.NULL::equals)) {
-            readEach(paths.get(), found, path -> formerIn(path, former));
-        }
-        if (former.containsValue(FormerTypes.NULL)) {
-            readEach(
-                    dataPaths.get(),
-                    nulls,
-                    path -> Map.copyOf(Maps.transformEntries(
-                            Footers.nullsIn(path, warehouse),
-                            (id, hasNulls) -> requireNonNull(hasNulls) && former.containsEntry(id, FormerTypes.NULL))));
-        }
-    }
-
-    private <T> void readEach(Stream<String> files, Map<String, T> results, Function<String, T> reader) {
-        if (warehouse.checksDataFiles()) {
-            List<String> unread = files.filter(path -> !results.containsKey(path) && warehouse.contains(path))
-                    .toList();
-            Interner<T> alike = Interners.newStrongInterner();
-            warehouse.parallel().forEach(unread, path -> results.put(path, alike.intern(reader.apply(path))));
+        SetMultimap<Integer, Type> former = FormerTypes.unreadableIn(draft);
+        if (!former.isEmpty()) {
+            var _ = footers.of((former.values().stream().allMatch(FormerTypes.NULL::equals) ? dataPaths : paths).get());
         }
     }
 
     /** @param draft with all updates applied */
     public void require(Draft draft) {
-        read(draft);
+        require(draft, Set.of());
+    }
+
+    /** @param alsoRequired more columns that must have values, as those that became required before a register */
+    public void require(Draft draft, Set<Integer> alsoRequired) {
         TableMetadata table = draft.definition().metadata();
-        found.forEach((path, types) ->
-                Promotions.misread(types, table.schema(), table).ifPresent(how -> refuse(path, how)));
-        SetMultimap<Integer, Type> former = requireNonNull(sought);
-        Maps.filterValues(nulls, columns -> !columns.isEmpty())
-                .forEach((path, columns) -> Promotions.unfilled(columns, table.schema())
-                        .filter(id -> former.containsEntry(id, FormerTypes.NULL))
-                        .filter(id -> columns.containsKey(id) || !isInPartitions(id, table))
-                        .findFirst()
-                        .ifPresent(id -> refuse(path, Promotions.describeUnfilled(id, table.schema()))));
+        SetMultimap<Integer, Type> lost = FormerTypes.unreadableIn(draft);
+        Set<Integer> required = new HashSet<>(alsoRequired);
+        for (int id : Set.copyOf(lost.keySet())) {
+            if (lost.remove(id, FormerTypes.NULL)) {
+                required.add(id);
+            }
+        }
+        if (!lost.isEmpty()) {
+            refuseAny(paths.get(), footer -> misread(footer, lost, table));
+        }
+        if (!required.isEmpty()) {
+            refuseAny(dataPaths.get(), footer -> RequiredValues.unfilled(footer, required, table));
+        }
     }
 
-    /** A file may leave out a column whose value readers take from its partition. */
-    private static boolean isInPartitions(int columnId, TableMetadata table) {
-        return table.specs().stream().allMatch(spec -> spec.identitySourceIds().contains(columnId));
-    }
-
-    private static void refuse(String path, String how) {
-        throw Refusal.badRequest("In %s, %s. Load the table, and write the rows again".formatted(path, how));
+    private void refuseAny(Stream<String> files, Function<Footer, Optional<String>> faultOf) {
+        footers.of(files)
+                .forEach((footer, path) -> faultOf.apply(footer).ifPresent(how -> {
+                    throw Refusal.badRequest(
+                            footer.isOpaque()
+                                    ? "The catalog cannot read the columns of %s, and must assume that %s. Write it as plain Parquet, ORC or Avro"
+                                            .formatted(path, how)
+                                    : "In %s, %s. Load the table, and write the rows again".formatted(path, how));
+                }));
     }
 
     /** Any other odd type is a writer's own way to store a value, such as a string without its annotation. */
-    private Map<Integer, Type> formerIn(String path, SetMultimap<Integer, Type> former) {
-        return Map.copyOf(Maps.filterEntries(
-                Footers.typesIn(path, warehouse),
-                column -> former.get(column.getKey()).stream()
-                        .anyMatch(type -> Promotions.widens(column.getValue(), type))));
+    private static Optional<String> misread(Footer footer, SetMultimap<Integer, Type> lost, TableMetadata table) {
+        Map<Integer, Type> suspects = footer.isOpaque()
+                ? Maps.toMap(lost.keySet(), id -> lost.get(id).iterator().next())
+                : Maps.filterEntries(
+                        footer.types(() -> Footers.mappingOf(table)),
+                        column -> lost.get(column.getKey()).stream()
+                                .anyMatch(type -> Promotions.widens(column.getValue(), type)));
+        return Promotions.misread(suspects, table.schema(), table);
     }
 }

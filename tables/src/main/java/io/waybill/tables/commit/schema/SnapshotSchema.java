@@ -10,7 +10,10 @@ import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
@@ -86,13 +89,22 @@ public final class SnapshotSchema {
                         .isEmpty();
     }
 
-    /** No later schema vouches for a dropped column, so older files may have it with any type that it ever had. */
+    /**
+     * No later schema vouches for a dropped column, so older files may have it with any type that it ever had. Those are
+     * known only if the table still has every schema from the writer's to its own.
+     */
     private static boolean readsDroppedColumns(Schema written, Definition table) {
         Schema current = table.metadata().schema();
-        return written.schemaId() == current.schemaId()
-                || table.schemas()
-                        .map(schema -> Maps.filterKeys(Promotions.typesOf(schema), id -> current.findField(id) == null))
-                        .allMatch(dropped -> Promotions.misread(dropped, written, table.metadata())
+        Function<Schema, Map<Integer, Type>> dropped =
+                schema -> Maps.filterKeys(Promotions.typesOf(schema), id -> current.findField(id) == null);
+        if (written.schemaId() == current.schemaId() || dropped.apply(written).isEmpty()) {
+            return true;
+        }
+        return written.schemaId() < current.schemaId()
+                && IntStream.range(written.schemaId(), current.schemaId()).allMatch(id -> table.schema(id) != null)
+                && table.schemas()
+                        .map(dropped)
+                        .allMatch(types -> Promotions.misread(types, written, table.metadata())
                                 .isEmpty());
     }
 

@@ -1,7 +1,5 @@
 package io.waybill.tables.commit.validation;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.delta.SentFiles;
@@ -20,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * names, and an equality delete of a partitioned spec only files of that spec. So of a delete and a rewrite that takes its
  * rows elsewhere, the second to arrive is refused.
  *
- * <p>It serves all attempts of one snapshot, and reads the table's manifests only if rows change their spec, or have done so.
+ * <p>It serves all attempts of one snapshot, and reads the table's manifests only if rows change their spec, or may have.
  */
 public final class DeleteReach {
     private final Manifests manifests;
@@ -119,25 +118,37 @@ public final class DeleteReach {
         }
     }
 
-    /** A sink keeps the spec that it started with, while engines write the rows that they rewrite in the newest. */
+    /**
+     * A sink keeps the spec that it started with, while engines write the newest. Rows get there in more ways than a commit
+     * shows: by a replace, by a delete and an insert, or in another catalog. So any file of a later spec may hold them. Only
+     * a rewrite takes them to an earlier one, and that is noted.
+     */
     private void requireRowsUnmoved(Delta delta, Draft draft, List<Manifest> onto) {
         Definition table = draft.definition();
-        decode(
-                        delta,
-                        table,
-                        file -> file.deletesByEquality()
-                                && draft.lineage().rows().get(leftKey(draft, specOf(file))) != null)
-                .collect(groupingBy(DeleteFile::specId))
-                .forEach((spec, deletes) -> {
-                    Stream<Manifest> elsewhere =
-                            onto.stream().filter(it -> it.isData() && it.partitionSpecId() != spec);
-                    if (anyHolds(spec, elsewhere, it -> mayHoldRowsOf(deletes, it, table))) {
-                        throw Refusal.failedValidation(
-                                "Equality deletes of partition spec %d may miss rows that a rewrite has moved to another spec."
-                                                .formatted(spec)
-                                        + " First rewrite the other specs' files with output-spec-id=" + spec);
-                    }
-                });
+        for (int spec : delta.added().stream()
+                .filter(FileEntry::deletesByEquality)
+                .map(DeleteReach::specOf)
+                .distinct()
+                .filter(it -> isPartitioned(table, it))
+                .toList()) {
+            boolean wasLeft = draft.lineage().rows().get(leftKey(draft, spec)) != null;
+            IntPredicate mayHaveMovedTo = other -> other > spec
+                    || (other != spec && (wasLeft || other == table.metadata().defaultSpecId()));
+            List<Manifest> elsewhere = onto.stream()
+                    .filter(it -> it.isData() && mayHaveMovedTo.test(it.partitionSpecId()))
+                    .toList();
+            if (elsewhere.isEmpty()) {
+                continue;
+            }
+            List<DeleteFile> deletes = decode(delta, table, file -> file.deletesByEquality() && specOf(file) == spec)
+                    .toList();
+            if (anyHolds(spec, elsewhere.stream(), it -> mayHoldRowsOf(deletes, it, table))) {
+                throw Refusal.failedValidation(
+                        "Equality deletes of partition spec %d may miss rows that are now in another spec."
+                                        .formatted(spec)
+                                + " First rewrite the other specs' files with output-spec-id=" + spec);
+            }
+        }
     }
 
     private boolean mayHoldRowsOf(List<DeleteFile> deletes, Manifest manifest, Definition table) {
