@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.ManageSnapshots;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -50,6 +51,8 @@ final class KeyedTransaction extends TransactionGuard {
             step = type.cast(files.takeOver(expiry));
         }
         var copied = new CopiedRows();
+        var vectors = new OwnDeletionVectors();
+        T stock = step;
         return Intercepted.of(type, step, (method, arguments, proceed) -> {
             commit.beforeCall(table.sender, intent, method);
             if (method.equals("removeStatistics") || method.equals("removePartitionStatistics")) {
@@ -59,6 +62,10 @@ final class KeyedTransaction extends TransactionGuard {
             }
             update.note(method, arguments);
             copied.note(method, arguments);
+            vectors.note(method, arguments);
+            if (method.equals("commit") && stock instanceof RowDelta delta && vectors.areAllThatIsValidated()) {
+                ops.beforeEachStep(metadata -> vectors.skipHistory(delta, metadata));
+            }
             Supplier<@Nullable Object> call = method.equals("commit") ? () -> ops.commitStep(copied, proceed) : proceed;
             return commit.step(table.sender, intent, () -> ops.watch(call));
         });

@@ -2,6 +2,7 @@ package io.waybill.client;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.SnapshotSummary;
@@ -21,7 +22,9 @@ final class TransactionOperations implements TableOperations {
     private final Commit commit;
     private final Intent intent;
     private final List<CopiedRows> copies = new ArrayList<>();
+    private final List<Consumer<TableMetadata>> followers = new ArrayList<>();
     private @Nullable TableMetadata base;
+    private @Nullable TableMetadata built;
     private @Nullable Version begun;
     private int updatesSeen;
     private boolean addsFiles;
@@ -56,6 +59,17 @@ final class TransactionOperations implements TableOperations {
         Object result = call.get();
         copies.add(copied);
         return result;
+    }
+
+    /** Shows a listener what the next step builds on: now, and whenever the steps are applied again. */
+    void beforeEachStep(Consumer<TableMetadata> listener) {
+        followers.add(listener);
+        listener.accept(built != null ? built : current());
+    }
+
+    private void buildOn(TableMetadata metadata) {
+        built = metadata;
+        followers.forEach(listener -> listener.accept(metadata));
     }
 
     /** Runs a call that the guard has seen. A step that ends outside any was made on the transaction's own operations. */
@@ -103,6 +117,7 @@ final class TransactionOperations implements TableOperations {
         }
         applyingAgain |= base != null && !latest.equals(base);
         base = latest;
+        buildOn(latest);
         return latest;
     }
 
@@ -133,6 +148,7 @@ final class TransactionOperations implements TableOperations {
             commit.requireOpen(ops.table().sender, intent);
             intent.addUnseen(added);
         }
+        buildOn(uncommitted);
         return ops.temp(paged.extend(uncommitted), NoDeletes.afterExpiry(uncommitted, io()));
     }
 

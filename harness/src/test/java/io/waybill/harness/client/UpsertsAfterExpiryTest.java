@@ -43,9 +43,6 @@ class UpsertsAfterExpiryTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A transaction's row delta gets no snapshot to validate from",
-            withExceptions = ValidationException.class)
     void anUpsertInATransactionLandsAfterAnExpiry() {
         DataFile rows = file(observed);
         Transaction steps = client().table(name).newTransaction();
@@ -54,6 +51,22 @@ class UpsertsAfterExpiryTest extends OnACluster {
         steps.commitTransaction();
 
         Lake.assertHolds(observed, old, rows);
+    }
+
+    @Test
+    void aTransactionsUpsertsLandThoughTheirBaseExpiresMeanwhile() {
+        DataFile first = file(observed);
+        DataFile second = file(observed);
+        Transaction steps = client().table(name).newTransaction();
+        steps.newRowDelta().addRows(first).addDeletes(vectorFor(first)).commit();
+        steps.newRowDelta().addRows(second).addDeletes(vectorFor(second)).commit();
+        observed.newAppend().commit();
+        observed.newAppend().commit();
+        observed.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        steps.commitTransaction();
+
+        Lake.assertHolds(observed, old, first, second);
     }
 
     @Test
