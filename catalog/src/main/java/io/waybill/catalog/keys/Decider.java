@@ -20,12 +20,14 @@ import io.waybill.protocol.Problem;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +58,7 @@ public final class Decider {
     private static final Duration MAX_RECORDED_LEAD = Duration.ofDays(7);
 
     private static final int MAX_TRIES = 100;
+    private static final Condition NEVER_SECURED = new Condition.Absent(CheckedProperties.securedKey());
 
     /** By a summary's property, the field of a key's lookup that shows it. Only earlier clients read the removals. */
     private static final Map<String, String> SHOWN_OF_SUMMARY =
@@ -111,7 +114,7 @@ public final class Decider {
         Ticket ticket = new Ticket(
                 stored(own, caller.principal()),
                 fingerprint.high(),
-                caller.clearance().basis(),
+                basisOf(caller),
                 caller.principal().name(),
                 null);
         CompletableFuture<Void> mine = new CompletableFuture<>();
@@ -154,7 +157,7 @@ public final class Decider {
      * name. That shows no outcome, and only one who may make the same change, and knows it beforehand, can get there first.
      */
     public void requireFirstSender(Caller caller, Fingerprint request) {
-        if (caller.key() == null || caller.principal().isAnonymous() || caller.denial() != null) {
+        if (caller.key() == null || isOnOpenCluster(caller) || caller.denial() != null) {
             return;
         }
         long sender =
@@ -262,29 +265,43 @@ public final class Decider {
     }
 
     /**
-     * The key under which the ledger records a principal's key. One that was decided before principals had ids stays
-     * where it was recorded then.
+     * The key under which the ledger records a principal's key. One that was decided under a {@linkplain KeySpace#former
+     * former key} stays there.
      */
     private UUID stored(UUID key, Principal principal) {
         UUID stored = KeySpace.stored(key, principal);
-        UUID masked = KeySpace.masked(key, principal);
-        if (masked == null) {
+        if (principal.isAnonymous()) {
             return stored;
         }
         if (!caughtUp) {
-            // Nothing records a masked key any more, so after this the node has them all.
+            // Nothing records a former key any more, so after this the node has them all.
             Parallel.await(ledger.sync());
             caughtUp = true;
-        }
-        if (ledger.record(masked) != null) {
-            return masked;
         }
         // A key from a clock that ran ahead outlives its record's answer, and must not be taken for unseen then.
         long mintedAt = Keys.mintedAtMillis(key);
         boolean inLastMinutes = isPastLifetime(mintedAt - MAX_CLOCK_LEAD.toMillis()) && !isPastLifetime(mintedAt);
-        return inLastMinutes && !(probe(masked) instanceof Verdict.Stale) && ledger.record(stored) == null
-                ? masked
-                : stored;
+        return KeySpace.former(key, principal).stream()
+                .filter(it -> ledger.record(it) != null || (inLastMinutes && !(probe(it) instanceof Verdict.Stale)))
+                .filter(_ -> ledger.record(stored) == null)
+                .findFirst()
+                .orElse(stored);
+    }
+
+    /**
+     * The rules that allowed a request. An open cluster's must land before authentication begins, since its resend then
+     * comes under another key.
+     */
+    private List<Condition> basisOf(Caller caller) {
+        List<Condition> basis = new ArrayList<>(caller.clearance().basis());
+        if (isOnOpenCluster(caller)) {
+            basis.add(NEVER_SECURED);
+        }
+        return basis;
+    }
+
+    private boolean isOnOpenCluster(Caller caller) {
+        return caller.principal().isAnonymous() && NEVER_SECURED.holds(ledger.rows());
     }
 
     /** A node that lags has an old time, so it asks before it takes a record to be one that still answers. */

@@ -7,6 +7,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,12 @@ public final class KeySpace {
     public static boolean isDecided(Ledger ledger, UUID key, Principal principal) {
         UUID masked = masked(key, principal);
         return ledger.record(stored(key, principal)) != null || (masked != null && ledger.record(masked) != null);
+    }
+
+    /** Where a principal's key was recorded if it was decided before principals had ids, or before there were any. */
+    static List<UUID> former(UUID key, Principal principal) {
+        UUID masked = masked(key, principal);
+        return masked == null ? List.of(key) : List.of(masked, key);
     }
 
     /** The key in the ledger. It keeps its time, by which it expires, and the rest is a one-way hash. */

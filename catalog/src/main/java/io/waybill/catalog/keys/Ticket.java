@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record Ticket(
         UUID key,
         long fingerprint,
-        List<Condition.StartsWith> basis,
+        List<? extends Condition> basis,
         String principal,
         @Nullable String intent) {
     private static final int MAX_INTENT_LENGTH = 512;

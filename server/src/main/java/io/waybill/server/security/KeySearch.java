@@ -75,7 +75,7 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
         if (named != null && named.startsWith(Oidc.PREFIX)) {
             return Principal.named(named);
         }
-        List<Principal> candidates = everyone(asker, current).stream()
+        List<Principal> candidates = everyone(asker, current, ledger).stream()
                 .filter(principal -> named == null || named.equals(principal.name()))
                 .toList();
         if (candidates.isEmpty()) {
@@ -88,7 +88,7 @@ record KeySearch(Ledger ledger, RuleBook rules, Service catalog) implements Serv
     }
 
     /** The asker first, and then all who can have committed while a key answers. */
-    private Set<Principal> everyone(Principal asker, Rules current) {
+    static Set<Principal> everyone(Principal asker, Rules current, Ledger ledger) {
         Set<Principal> all = new LinkedHashSet<>(List.of(asker, Principal.named(Rules.ADMIN)));
         current.accounts().values().stream().map(Account::principal).forEach(all::add);
         current.grants().stream()

@@ -2,12 +2,16 @@ package io.waybill.server.security;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.base.Suppliers;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
+import io.waybill.catalog.keys.KeySpace;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.protocol.Keys;
 import io.waybill.protocol.Problem;
 import io.waybill.server.api.ClusterApi;
 import io.waybill.server.api.Service;
@@ -15,12 +19,15 @@ import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Threads;
 import io.waybill.tables.files.Parallel;
+import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Access for everyone, for as long as the cluster has no authentication. */
@@ -33,12 +40,17 @@ public final class OpenAccess implements AccessControl {
             "This node has had no majority since it started, so it cannot tell whether the cluster has authentication."
                     + " Stop it and use 'backup salvage', or start it with auth.off=true";
 
+    /** How long other nodes may go on with authentication while they are restarted one by one. */
+    private static final Duration LONGEST_SWITCH = Duration.ofHours(1);
+
     private final Ledger ledger;
+    private final Supplier<Rules> rules;
     private final Gate gate;
     private final BooleanSupplier isSecured;
     private final Consumer<String> halt;
     private final boolean forced;
     private volatile boolean foundOpen;
+    private volatile long foundOpenAtMillis;
     private volatile boolean shut;
 
     /**
@@ -47,6 +59,7 @@ public final class OpenAccess implements AccessControl {
      */
     public OpenAccess(Ledger ledger, List<String> hostNames, boolean forced, Consumer<String> halt) {
         this.ledger = ledger;
+        this.rules = Suppliers.memoize(() -> RuleRows.read(ledger.rows()));
         this.gate = new OpenGate(hostNames);
         this.isSecured = () -> !forced && RuleRows.isSecured(ledger.rows());
         this.halt = halt;
@@ -104,8 +117,25 @@ public final class OpenAccess implements AccessControl {
             } catch (UnavailableException e) {
                 return Reply.error(Problem.UNAVAILABLE, String.valueOf(e.getMessage()));
             }
-            return catalog.apply(request);
+            return catalog.apply(forced ? byKeysOwner(request) : request);
         };
+    }
+
+    /** A key from before authentication was turned off stays with the principal that had it decided. */
+    private Request byKeysOwner(Request request) {
+        String text = request.operation() == Operation.LOOK_UP_KEY
+                ? request.name()
+                : request.caller().key();
+        UUID key = text == null ? null : Keys.parse(text.strip());
+        if (key == null || Keys.mintedAtMillis(key) > foundOpenAtMillis + LONGEST_SWITCH.toMillis()) {
+            return request;
+        }
+        Parallel.await(ledger.sync());
+        return KeySearch.everyone(Principal.ANONYMOUS, rules.get(), ledger).stream()
+                .filter(principal -> KeySpace.isDecided(ledger, key, principal))
+                .findFirst()
+                .map(owner -> request.by(request.caller().as(owner)))
+                .orElse(request);
     }
 
     @Override
@@ -117,6 +147,9 @@ public final class OpenAccess implements AccessControl {
     @Override
     public CompletableFuture<Void> agreeWithCluster() {
         if (!isSecured.getAsBoolean()) {
+            if (!foundOpen) {
+                foundOpenAtMillis = Math.max(ledger.now(), System.currentTimeMillis());
+            }
             foundOpen = true;
             return completedFuture(null);
         }
@@ -146,7 +179,7 @@ public final class OpenAccess implements AccessControl {
 
     /** An empty or old disk does not show whether the cluster is open. */
     private CompletableFuture<Void> knownOpen() {
-        return foundOpen && !shut
+        return foundOpen && !shut && (forced || ledger.rows().get(RuleRows.SECURED) == null)
                 ? completedFuture(null)
                 : ledger.sync().thenComposeAsync(_ -> agreeWithCluster(), Threads.VIRTUAL);
     }

@@ -1,18 +1,28 @@
 package io.waybill.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
+import io.waybill.catalog.Platform;
+import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.Waits;
+import io.waybill.catalog.keys.Decider;
+import io.waybill.catalog.keys.Fingerprint;
+import io.waybill.catalog.keys.Outcome;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.protocol.Keys;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 
@@ -47,9 +57,35 @@ class OpenAccessTest {
         assertThat(serve(running)).isEqualTo(204);
         secured.agreeWithCluster().join();
 
+        assertThat(serve(running)).isEqualTo(503);
         assertThat(running.agreeWithCluster()).isCompletedExceptionally();
         assertThat(serve(running)).isEqualTo(503);
         assertThat(halts).isEmpty();
+    }
+
+    @Test
+    void aPrincipalsKeyStillAnswersOnceAuthenticationIsTurnedOff() {
+        secured.agreeWithCluster().join();
+        Decider decider = new Decider(ledger, 1, new Waits(Platform.system()));
+        UUID key = Keys.mint(ledger.now(), new Random(1));
+        Caller anyone = new Caller("", "", key.toString(), key, null);
+        Request drop = new Request(Operation.DROP_TABLE, Namespace.of("db"), "t", Map.of(), new byte[0], anyone);
+        List<Boolean> replayed = new ArrayList<>();
+        Function<Request, Reply> catalog = request -> {
+            replayed.add(decider.decide(
+                            request.caller(),
+                            Fingerprint.of(request, null),
+                            null,
+                            ticket -> decider.transact(ticket, _ -> Outcome.done()),
+                            (_, refusal) -> fail(refusal))
+                    .replayed());
+            return Reply.noContent();
+        };
+
+        var _ = catalog.apply(drop.by(anyone.as(Principal.named("admin"))));
+        var _ = open(true).atOwner(catalog).apply(drop);
+
+        assertThat(replayed).containsExactly(false, true);
     }
 
     private OpenAccess open(boolean forced) {
