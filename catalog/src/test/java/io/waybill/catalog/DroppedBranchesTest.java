@@ -110,17 +110,50 @@ class DroppedBranchesTest extends OnOneTable {
     }
 
     @Test
-    void aDropOfOneOfTwoNewBranchesLandsAtOnceAndItsTagKeepsTheFiles() {
+    void aDropOfOneOfTwoNewBranchesLandsAfterADayAndItsTagKeepsTheFiles() {
+        table.updateProperties()
+                .set("waybill.expire.enabled", "true")
+                .set("history.expire.max-snapshot-age-ms", "1")
+                .commit();
         long head = dropOneOfTwins();
         var files = Lake.live(table, "waybill-dropped-" + head);
 
-        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        catalog.owner.sweep(_ -> true);
+        table.refresh();
 
         assertThat(table.refs()).doesNotContainKey("audit");
         assertThat(Lake.live(table, "waybill-dropped-" + head))
                 .hasSize(2)
                 .isEqualTo(files)
                 .allMatch(catalog.files::contains);
+    }
+
+    @Test
+    void anExpiryKeepsANewBranchOfAnIdleTableThatWasWrittenMeanwhile() {
+        table.manageSnapshots()
+                .replaceBranch("main", "aged")
+                .removeBranch("aged")
+                .commit();
+        table.manageSnapshots()
+                .createBranch("new")
+                .setMaxRefAgeMs("new", Duration.ofHours(1).toMillis())
+                .commit();
+        Prepared expiry = expiry(0);
+        land(appendToBranch("new"));
+
+        assertThat(commit(expiry).status()).isEqualTo(409);
+    }
+
+    @Test
+    void aRenameThatArrivesADayLateKeepsTheCommitThatItMissed() {
+        Prepared rename = Prepared.of(
+                table, it -> it.manageSnapshots().renameBranch("aged", "other").commit());
+        long missed = land(appendToBranch("aged")).snapshot().snapshotId();
+        catalog.advance(Duration.ofHours(30));
+
+        land(rename);
+
+        assertThat(table.refs()).containsKey("waybill-dropped-" + missed);
     }
 
     @Test
@@ -197,13 +230,17 @@ class DroppedBranchesTest extends OnOneTable {
         assertThat(Lake.live(table, "waybill-dropped-" + head)).hasSize(2);
     }
 
-    /** Returns the head of the branch that it has dropped, with one request. */
+    /** Returns the head of the branch that it has dropped, once the doubt was a day old. */
     private long dropOneOfTwins() {
         land(Prepared.append(table, Lake.file(table)));
         table.manageSnapshots().createBranch("audit").createBranch("twin").commit();
         table.newAppend().appendFile(Lake.file(table)).toBranch("audit").commit();
         long head = table.snapshot("audit").snapshotId();
-        land(Prepared.of(table, it -> it.manageSnapshots().removeBranch("audit").commit()));
+        Prepared drop = Prepared.of(
+                table, it -> it.manageSnapshots().removeBranch("audit").commit());
+        assertThat(commit(drop).status()).isEqualTo(409);
+        catalog.advance(Duration.ofHours(30));
+        land(drop);
         return head;
     }
 

@@ -73,7 +73,7 @@ class StalePlansTest extends OnOneTable {
     }
 
     @Test
-    void aRenameOntoItsTwinLeavesACommitThatItMissedUnderATag() {
+    void aRenameOntoItsTwinDiscardsNoCommit() {
         appendTo("audit");
         table.manageSnapshots()
                 .createBranch("checked", table.snapshot("audit").snapshotId())
@@ -87,9 +87,9 @@ class StalePlansTest extends OnOneTable {
         appendTo("audit");
         long missed = table.snapshot("audit").snapshotId();
 
-        land(rename);
+        assertThat(commit(rename).status()).isEqualTo(409);
 
-        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
+        assertThat(catalog.load(NAME.name()).ref("audit").snapshotId()).isEqualTo(missed);
     }
 
     @Test
@@ -279,7 +279,7 @@ class StalePlansTest extends OnOneTable {
 
     /** The same request comes from an expiry that missed the branch's first commit, and would lose it. */
     @Test
-    void anAuditBranchOfAnIdleTableCanBeDroppedAtOnce() {
+    void anAuditBranchOfAnIdleTableCanBeDroppedAfterADay() {
         ObjectNode old = Prepared.append(table, Lake.file(table)).request();
         snapshotIn(old)
                 .put(
@@ -292,12 +292,14 @@ class StalePlansTest extends OnOneTable {
                 .setMaxRefAgeMs("audit", Duration.ofHours(1).toMillis())
                 .commit();
         appendTo("audit");
-        long head = table.snapshot("audit").snapshotId();
+        Prepared drop = Prepared.of(
+                table, t -> t.manageSnapshots().removeBranch("audit").commit());
 
-        table.manageSnapshots().removeBranch("audit").commit();
+        assertThat(commit(drop).status()).isEqualTo(409);
+        catalog.advance(Duration.ofHours(30));
+        land(drop);
 
-        assertThat(catalog.load(NAME.name()).refs())
-                .containsOnlyKeys("main", "waybill-dropped-" + head, "waybill-head");
+        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("main");
     }
 
     @ParameterizedTest
@@ -334,9 +336,9 @@ class StalePlansTest extends OnOneTable {
         appendTo("checked");
         long missed = table.snapshot("audit").snapshotId();
 
-        land(rename);
+        assertThat(commit(rename).status()).isEqualTo(409);
 
-        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
+        assertThat(catalog.load(NAME.name()).ref("audit").snapshotId()).isEqualTo(missed);
     }
 
     @Test

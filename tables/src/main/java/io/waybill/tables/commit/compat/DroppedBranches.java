@@ -25,8 +25,8 @@ import org.apache.iceberg.SnapshotRef;
  * such a removal by the branch's {@linkplain FormerHeads last day}.
  *
  * <p>A removal that a stale plan would explain is refused, however often it comes. Two kinds land instead, and a tag keeps
- * the head: the plain drop of a newly forked branch, which is everyday work, and a transaction that has already deleted
- * the files of what it expires, whose refusal would break the table.
+ * the head: one whose plan would be over a day old, and a transaction that has already deleted the files of what it
+ * expires, whose refusal would break the table.
  */
 public final class DroppedBranches {
     private static final String TAG_PREFIX = "waybill-dropped-";
@@ -38,6 +38,9 @@ public final class DroppedBranches {
     private final Map<String, Long> headsAfter = new HashMap<>();
     private final Set<Long> targets = new HashSet<>();
     private final Set<Long> expired = new HashSet<>();
+
+    /** Whether it starts a branch at a snapshot that the table has, as a rename does. */
+    private boolean startsBranch;
 
     private DroppedBranches(Draft draft, List<MetadataUpdate> updates, Requirements requirements, EagerExpiry expiry) {
         this.draft = draft;
@@ -55,6 +58,9 @@ public final class DroppedBranches {
                 }
                 case MetadataUpdate.SetSnapshotRef set -> {
                     targets.add(set.snapshotId());
+                    startsBranch |= set.type().equalsIgnoreCase("branch")
+                            && !draft.refs().containsKey(set.name())
+                            && draft.lineage().retains(set.snapshotId());
                     headsAfter.put(set.name(), set.snapshotId());
                 }
                 case MetadataUpdate.RemoveSnapshots remove -> expired.addAll(remove.snapshotIds());
@@ -93,12 +99,14 @@ public final class DroppedBranches {
             return;
         }
         boolean mayBeRename = targets.stream().anyMatch(target -> FormerHeads.wasAt(draft, name, target));
-        boolean mayBeExpiry =
-                FormerHeads.wasRemovable(draft, name) && !FormerHeads.isAged(draft, branch) && isDiscarded(head);
-        if (!mayBeRename && !mayBeExpiry) {
+        boolean isYoung = !FormerHeads.isAged(draft, branch);
+        boolean mayBeExpiry = isYoung && FormerHeads.wasRemovable(draft, name) && isDiscarded(head);
+        boolean mayBeLate = (isYoung && FormerHeads.wasEverRemovable(draft, name))
+                || (startsBranch && !name.equals(SnapshotRef.MAIN_BRANCH));
+        if (!mayBeRename && !mayBeExpiry && !mayBeLate) {
             return;
         }
-        if ((mayBeRename || FormerHeads.wasRevived(draft, name) || !expired.isEmpty()) && !hasDeletedFiles()) {
+        if ((mayBeRename || mayBeExpiry) && !hasDeletedFiles()) {
             String remedy = mayBeRename
                     ? "drop the branch in a commit of its own"
                     : "tag that snapshot, drop the branch, and then drop the tag";
