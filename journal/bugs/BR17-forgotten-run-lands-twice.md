@@ -3,6 +3,12 @@
 - **Found by** models, before 60f72f1d.
 - **Showed:** a writer's run or a Flink commit is compacted and expires in another catalog. After a register, its rerun lands. An encrypted Flink commit that is made again lands too.
 - **Cause:** the registered file has no trace of the run, and the catalog cannot read an encrypted commit's files.
-- **Open,** rank 2.
-- **Suggested fix, untried:** answer 422 to an encrypted checkpoint that has landed and expired, and to an unrecorded one below the sink's last. A run that left no trace looks like any writer's first, so no fix is known for it.
-- **Test:** `MisjudgedRerunsTest.aRunThatExpiredInAnotherCatalogLandsOnce`, `aFlinkCommitThatExpiredInAnotherCatalogLandsOnce` and `ForgottenGuardsTest.anEncryptedFlinkCommitThatIsSentAgainLandsOnlyOnce`.
+- **Fix, for encrypted commits:** the checkpoint and the summary's `added-` counts and bytes are recorded for good, and a second commit with the same gets "cannot tell". So does any checkpoint at or below the sink's last,
+  once the sink cannot find that commit. That [rule](flink-savepoint-lands-twice.md) also covers commits that an early release or another catalog forgot, if any commit of the sink is known.
+- **Cost:** two encrypted commits of one checkpoint with equal counts and bytes cannot both land. `RerunsTest.flinkCommitsWhoseFilesAreEncryptedAreNotTakenForEachOther` sent the very requests of the test below, and now gives its commits different sizes.
+- **Test:** `ForgottenGuardsTest.anEncryptedFlinkCommitThatIsSentAgainLandsOnlyOnce`.
+- **Open,** rank 2, where the registered file has no trace of the writer or sink.
+- **Why no record can fix that:** take two tables in another catalog with the same history, except that one expired snapshot named the run in the first table and nothing in the second. They register with the same bytes.
+  The same request must then be refused on the first and land on the second. "Cannot tell" would apply to every writer and job id that the table has not seen, for good, so its remedy of a new name would not work.
+- **Left to try, for Flink only:** its rerun names the old files, whose times in storage may precede the register. That rests on storage's clock, and a move that copies the files erases it.
+- **Expected failures:** `MisjudgedRerunsTest.aRunThatExpiredInAnotherCatalogLandsOnce` and `aFlinkCommitThatExpiredInAnotherCatalogLandsOnce`.

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reruns without a key of which the usual records are gone. */
 class ForgottenGuardsTest extends OnOneTable {
@@ -129,7 +128,6 @@ class ForgottenGuardsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("The catalog cannot see which files an encrypted commit adds")
     void anEncryptedFlinkCommitThatIsSentAgainLandsOnlyOnce() {
         recreate(3);
         call(Operation.COMMIT_TABLE, """

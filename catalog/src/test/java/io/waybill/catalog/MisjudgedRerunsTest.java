@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
+import io.waybill.protocol.Headers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +27,6 @@ class MisjudgedRerunsTest extends OnOneTable {
     private final long base = land(Prepared.append(table, old)).snapshot().snapshotId();
 
     @Test
-    @ExpectedToFail(
-            value = "Under the savepoint's own number, its files look like a new commit",
-            withExceptions = AssertionError.class)
     void aRestoreFromASavepointBringsNoDeletedRowsBack() {
         land(Prepared.append(table, checkpoint(2), List.of(rows)));
         table.newDelete().deleteFile(rows).commit();
@@ -39,9 +38,6 @@ class MisjudgedRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A snapshot gets the runs of whatever source its summary names",
-            withExceptions = AssertionError.class)
     void anAppendThatClaimsADiscardedSourceDoesNotMakeItsRunDone() {
         long discarded = land(Prepared.append(table, RUN, List.of(file(table))))
                 .snapshot()
@@ -56,9 +52,6 @@ class MisjudgedRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A writer that states no steps has every overwrite under a landed number taken for a rerun",
-            withExceptions = AssertionError.class)
     void anotherOverwriteUnderALandedNumberIsRefused() {
         land(Prepared.append(table, rows));
         land(overwriteInTheRun(old));
@@ -99,7 +92,6 @@ class MisjudgedRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The record of its refusal lapses after a day", withExceptions = AssertionError.class)
     void aKeylessCommitThatGot409NeverLands() {
         long head = land(Prepared.append(table, file(table))).snapshot().snapshotId();
         ObjectNode loser = Prepared.append(table, rows).request();
@@ -114,7 +106,6 @@ class MisjudgedRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The note of its file lapses after a day", withExceptions = AssertionError.class)
     void aKeylessAppendThatIsResentADayLaterBringsNoDeletedRowsBack() {
         call(Operation.APPEND, appendOf(rows), null, null);
         table.newDelete().deleteFile(rows).commit();
@@ -123,6 +114,26 @@ class MisjudgedRerunsTest extends OnOneTable {
         call(Operation.APPEND, appendOf(rows), null, null);
 
         Lake.assertHolds(table, old);
+    }
+
+    @Test
+    void aPickOfSomeOfItsSourcesFilesLeavesTheRunInDoubt() {
+        long discarded = land(Prepared.append(table, RUN, List.of(rows, file(table))))
+                .snapshot()
+                .snapshotId();
+        table.manageSnapshots().rollbackTo(base).commit();
+        land(Prepared.append(table, Map.of("source-snapshot-id", "" + discarded), List.of(rows)));
+
+        assertCannotTell(commit(Prepared.append(table, RUN, List.of(file(table)))));
+    }
+
+    @Test
+    void theRerunOfAnOverwriteIsDoneIfItReplacesTheFirstRunsFiles() {
+        Prepared first = land(overwriteInTheRun(old));
+        DataFile written = Iterables.getOnlyElement(table.newScan().planFiles()).file();
+
+        assertThat(commit(overwriteInTheRun(written)).headers())
+                .containsEntry(Headers.SNAPSHOT_ID, "" + first.snapshot().snapshotId());
     }
 
     private Prepared overwriteInTheRun(DataFile replaced) {

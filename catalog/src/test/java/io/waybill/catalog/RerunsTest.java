@@ -299,9 +299,9 @@ class RerunsTest extends OnOneTable {
 
         Prepared pick =
                 Prepared.of(fresh(), t -> t.manageSnapshots().cherrypick(staged).commit());
-        long published = lands(commit(pick));
+        lands(commit(pick));
 
-        isDone(run(engine, 7), published);
+        assertCannotTell(run(engine, 7)); // No record of the source's files confirms the pick.
         assertThat(Lake.live(fresh(), MAIN)).hasSize(3);
     }
 
@@ -500,7 +500,7 @@ class RerunsTest extends OnOneTable {
                     {"requirements": [], "updates": [
                      {"action": "add-snapshot", "snapshot": {"snapshot-id": %d, "sequence-number": %1$d, "key-id": "k",
                       "timestamp-ms": %d, "first-row-id": %1$d, "added-rows": 1, "manifest-list": "%s",
-                      "summary": {"operation": "append", "added-data-files": "1"}}},
+                      "summary": {"operation": "append", "added-data-files": "1", "added-files-size": "%1$d"}}},
                      {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %1$d}]}""".formatted(id, catalog.ledger.now(), catalog.touch()));
             Engine.FLINK.summary(7).forEach(snapshotIn(request).withObjectProperty("summary")::put);
             snapshotIn(request).put("parent-snapshot-id", id == 1 ? -1 : 1);
@@ -1049,17 +1049,20 @@ class RerunsTest extends OnOneTable {
     @Test
     void aRunCountsThroughAChainOfCherryPicksInOneRequest() {
         lands(run(Engine.WRITER, 1));
+        DataFile rows = file(table);
         Prepared chain = Prepared.of(fresh(), draft -> {
-            AppendFiles staging = draft.newAppend().appendFile(file(table)).stageOnly();
+            AppendFiles staging = draft.newAppend().appendFile(rows).stageOnly();
             Engine.WRITER.summary(2).forEach(staging::set);
             staging.commit();
             draft.newAppend()
+                    .appendFile(rows)
                     .toBranch("audit")
                     .set(
                             "source-snapshot-id",
                             "" + Iterables.getLast(draft.snapshots()).snapshotId())
                     .commit();
             draft.newAppend()
+                    .appendFile(rows)
                     .set(
                             "source-snapshot-id",
                             "" + Iterables.getLast(draft.snapshots()).snapshotId())

@@ -244,6 +244,12 @@ final class Attempt {
                         asRepeated(earlier, drafts, made),
                         compared ? commit.ticket().intent() : null));
             }
+            if (commit.aged()) {
+                throw new Refusal(
+                        Problem.KEY_EXPIRED,
+                        "The commit's snapshot is over 24 hours old, so it may have landed or been refused before. It was"
+                                + " not applied now. Check the client's clock, or send an Idempotency-Key");
+            }
             Target only = targets.getFirst();
             if (targets.size() == 1 && only.changesNothing(drafts.get(only.lane()))) {
                 // A new version would fail the transactions that others have open, so only the head tag is worth one.

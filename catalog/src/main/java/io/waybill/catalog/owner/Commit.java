@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param caller whose turns it takes, and whose grants may forbid it
  * @param sharedFiles files that the changes write for all attempts
- * @param aged it has no key and is too old to rule out an earlier copy, so a refusal must not say that it never landed
+ * @param aged it has no key and is too old to rule out an earlier copy, so it can only be replayed or get a 422
  */
 public record Commit(Ticket ticket, Caller caller, List<TableChange> changes, Uploads sharedFiles, boolean aged) {
     /**

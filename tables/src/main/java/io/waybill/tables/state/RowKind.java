@@ -20,7 +20,7 @@ public enum RowKind {
     /** By ring and slot: who altered the table, and how. By ring alone: how many have been. See {@link Authorship}. */
     ALTERED('A'),
     REF('r'),
-    /** Notes, by ref and perhaps a snapshot id: its {@link FormerHeads}. */
+    /** Notes, by ref and perhaps a snapshot id: its {@link FormerHeads}. One row for a branch outlasts them. */
     FORMER_HEAD('R'),
     /** That the {@link HeadTag} is to come back once the table has a ref again. */
     HEAD_TAG_DUE('H'),
@@ -53,6 +53,8 @@ public enum RowKind {
     REWRITE('z'),
     /** By stream: its last commit. By stream and branch: its last to each other branch. */
     STREAM('k'),
+    /** By Flink sink: the highest checkpoint that may have landed without a record of any of its files. */
+    UNWITNESSED('K'),
     /** Notes, by the hash of a file's path: which snapshots added and removed it. */
     FILE('f'),
     /** Notes: the table's censuses of live files. By a census's id, a part and a number: some of its files' hashes. */

@@ -25,6 +25,11 @@ public record Run(Kind kind, String principal, String name, long number) {
     private static final String PIECE = "\0 (picked alone)";
     private static final String WHOLE = "\0 (made whole)";
 
+    /** The run under which one file's landing is recorded. Its kind is the one whose records never lapse. */
+    public static Run witness(long hash) {
+        return new Run(Kind.FLINK, "", "", hash >>> 1);
+    }
+
     static Run read(Unpacker in) {
         return readSeries(in).numbered(in.number());
     }

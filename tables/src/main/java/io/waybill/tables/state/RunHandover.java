@@ -1,6 +1,5 @@
 package io.waybill.tables.state;
 
-import com.google.common.primitives.Longs;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -109,9 +108,8 @@ public final class RunHandover {
     /** Earlier releases kept only a Flink sink's last position, which ends with the number of its checkpoint. */
     private static long highestCheckpoint(Lineage table, Run series) {
         SinkCheckpoint last = series.rises() ? null : SinkCheckpoint.last(table, FLINK + series.name());
-        Long number = last == null ? null : Longs.tryParse(last.position().replaceFirst(".* ", ""));
         return Math.max(
-                number == null ? Runs.NONE : number, numberIn(table.rows().get(checkpointKey(table, series))));
+                last == null ? Runs.NONE : last.number(), numberIn(table.rows().get(checkpointKey(table, series))));
     }
 
     private static byte[] checkpointKey(Lineage table, Run sink) {

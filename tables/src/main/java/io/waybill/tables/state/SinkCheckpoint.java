@@ -1,5 +1,8 @@
 package io.waybill.tables.state;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.primitives.Longs;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -67,6 +70,11 @@ public record SinkCheckpoint(
             table.rows().delete(key(table, stream).text(branch).pack());
         }
         table.rows().put(key(table, stream).pack(), row());
+    }
+
+    /** The number of a Flink sink's checkpoint, or -1 if it gave none. */
+    public long number() {
+        return requireNonNullElse(Longs.tryParse(position.substring(position.lastIndexOf(' ') + 1)), Runs.NONE);
     }
 
     public boolean isSparks() {

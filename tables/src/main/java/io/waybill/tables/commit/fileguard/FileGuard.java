@@ -200,18 +200,27 @@ public final class FileGuard {
                 if (event.fate == Fate.ADDED
                         && Objects.equals(
                                 branch, Origin.of(table, event.snapshotId).branch())) {
-                    throw Refusal.cannotTell(
-                            "Snapshot %d has added %s before, so this may be a resend. To add it again, send an Idempotency-Key"
-                                    .formatted(event.snapshotId, file));
+                    throw mayBeResent(event.snapshotId, file);
                 }
             }
         }
     }
 
+    public static Refusal mayBeResent(long snapshotId, String file) {
+        return Refusal.cannotTell(
+                "Snapshot %d has added %s before, so this may be a resend. To add it again, send an Idempotency-Key"
+                        .formatted(snapshotId, file));
+    }
+
+    /** Whether any snapshot has added or removed a file in the last day. */
+    public static boolean isNoted(Lineage table, String file) {
+        return !read(table, FileId.of(file)).isEmpty();
+    }
+
     /** Refuses files that any snapshot has lately had, since another branch or an older version may need them. */
     public static void requireUnseen(Lineage table, List<String> files, Refusal otherwise) {
         for (String file : files) {
-            if (!read(table, FileId.of(file)).isEmpty()) {
+            if (isNoted(table, file)) {
                 throw Refusal.cannotTell(otherwise.reason() + ". A snapshot of the table has " + file);
             }
         }

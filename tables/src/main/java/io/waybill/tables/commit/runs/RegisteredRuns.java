@@ -69,7 +69,8 @@ public final class RegisteredRuns {
     public Origin originOf(
             Lineage table, SnapshotInfo snapshot, @Nullable String branch, Supplier<List<String>> flinkFiles) {
         Origin known = recordedOrigin(snapshot.id());
-        Set<Run> runs = new LinkedHashSet<>(Repeats.runsOf(table, snapshot.summary(), flinkFiles, ""));
+        Set<Run> runs = new LinkedHashSet<>(
+                Repeats.named(snapshot.summary(), flinkFiles, "").toList());
         Run named = writersRun(snapshot);
         if (named != null && (known != null || !endsItsRun(snapshot))) {
             runs.remove(named);
@@ -77,8 +78,9 @@ public final class RegisteredRuns {
         if (known != null) {
             runs.addAll(known.runs());
         } else {
-            runs.addAll(
-                    new RunRule(table, null).piecesOf(snapshot.summary(), Repeats.picked(table, snapshot.summary())));
+            List<Run> picked = Repeats.picked(table, snapshot.summary());
+            runs.addAll(picked);
+            runs.addAll(new RunRule(table, null).piecesOf(snapshot.summary(), picked, PickClaim.DOUBTFUL));
         }
         if (named != null
                 && runs.stream().map(run -> run.of("")).noneMatch(Set.of(named, named.part())::contains)

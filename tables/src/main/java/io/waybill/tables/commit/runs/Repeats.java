@@ -8,6 +8,7 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.state.Draft;
@@ -120,10 +121,14 @@ public final class Repeats {
         return additions.stream().anyMatch(addition -> WriterSteps.areIn(addition.summary()));
     }
 
-    /** Reads the files that will be needed under the table's lock: a Flink commit's, and any that are to be refused. */
+    /** Reads the files that will be needed under the table's lock: a run's, a cherry-pick's, and any that are to be refused. */
     public void fetch(boolean doomed) {
         for (Addition addition : additions) {
-            if (doomed || SinkCheckpoints.flinkSink(addition.summary()) != null) {
+            Map<String, String> summary = addition.summary();
+            if (doomed
+                    || SinkCheckpoints.areIn(summary)
+                    || summary.containsKey(WriterSequence.NAME)
+                    || sourceIdIn(summary) != null) {
                 var _ = addition.files().get();
             }
         }
@@ -174,11 +179,16 @@ public final class Repeats {
         // A run of several snapshots is there only if the last of them is.
         Map<Map.Entry<Run, String>, Addition> completedBy = new HashMap<>();
         List<List<Run>> runs = new ArrayList<>();
+        List<List<Run>> pieces = new ArrayList<>();
         for (Addition addition : additions) {
             WriterSequence.requireValid(addition.summary());
-            runs.add(Stream.concat(named(addition), picked(table, addition).stream())
-                    .distinct()
-                    .toList());
+            List<Run> claimed = picked(table, addition);
+            PickClaim claim = claimed.isEmpty()
+                    ? PickClaim.CONFIRMED
+                    : PickClaim.of(addition, additionsById, before(table), draft.nowMillis());
+            List<Run> brought = claim == PickClaim.REFUTED ? List.of() : claimed;
+            runs.add(Stream.concat(named(addition), brought.stream()).distinct().toList());
+            pieces.add(new RunRule(table, null).piecesOf(addition.summary(), brought, claim));
             for (Run run : runs.getLast()) {
                 // Only a run's last snapshot carries it, so a cherry-pick of that is never an earlier part of it.
                 Addition before = completedBy.put(on(run, addition), addition);
@@ -205,9 +215,14 @@ public final class Repeats {
                     completed.add(run.part());
                 }
             }
-            completed.addAll(new RunRule(table, null).piecesOf(addition.summary(), picked(table, addition)));
+            completed.addAll(pieces.get(i));
             Origin origin = new Origin(
-                    addition.branch(), extras, completed.stream().distinct().toList());
+                    addition.branch(),
+                    completed.isEmpty()
+                            ? extras
+                            : RunFiles.addedTo(extras, addition.files().get()),
+                    completed.stream().distinct().toList());
+            Witnesses.of(table, addition).ifPresent(Witnesses::record);
             record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());
         }
     }
@@ -217,7 +232,7 @@ public final class Repeats {
      * found it, but the request may have restarted that branch from another snapshot.
      */
     private void requireNewToParents(Lineage table) {
-        Lineage before = new Lineage(table.tableId(), table.rows().before());
+        Lineage before = before(table);
         Map<Long, @Nullable Long> landedOn = new HashMap<>();
         Map<Long, Map<Run, Boolean>> carried = new HashMap<>();
         for (Addition addition : additions) {
@@ -263,21 +278,34 @@ public final class Repeats {
         return runs.equals(inherited) ? inherited : runs;
     }
 
+    private static Lineage before(Lineage table) {
+        return new Lineage(table.tableId(), table.rows().before());
+    }
+
     private static Refusal twice(Run run) {
         return Refusal.cannotTell(run.describe() + " is in the commit twice");
     }
 
     /**
      * Refuses a request without a key that may be a resend. An append that names no snapshot and no run has only its
-     * files to be known by.
+     * files to be known by, so one of them is recorded for good.
      */
     public void requireNoResend(Draft draft) {
-        Lineage before = new Lineage(draft.tableId(), draft.lineage().rows().before());
-        additions.stream()
-                .filter(addition ->
-                        addition.source() == null && named(addition).findAny().isEmpty())
-                .forEach(addition -> FileGuard.requireNeverAdded(
-                        before, addition.branch(), addition.files().get().added()));
+        Runs runs = new Runs(draft.lineage());
+        for (Addition addition : additions) {
+            if (addition.source() != null || named(addition).findAny().isPresent()) {
+                continue;
+            }
+            List<String> files = addition.files().get().added();
+            FileGuard.requireNeverAdded(before(draft.lineage()), addition.branch(), files);
+            files.stream().min(String::compareTo).ifPresent(file -> {
+                Run witness = Run.witness(Snapshots.sourceOf(addition.branch() + "\0" + file));
+                runs.snapshotsOf(witness).findFirst().ifPresent(earlier -> {
+                    throw FileGuard.mayBeResent(earlier, file);
+                });
+                runs.record(witness, addition.snapshotId());
+            });
+        }
     }
 
     public RefusalGuard refusalGuard() {
@@ -310,14 +338,6 @@ public final class Repeats {
         }
     }
 
-    /** The runs that a snapshot names, and those of the snapshot that it is a cherry-pick of. */
-    static List<Run> runsOf(
-            Lineage table, Map<String, String> summary, Supplier<List<String>> files, String principal) {
-        return Stream.concat(named(summary, files, principal), picked(table, summary).stream())
-                .distinct()
-                .toList();
-    }
-
     private @Nullable Earlier earlier(Lineage table, Addition addition) {
         Lineage.Landed landed = addition.source() == null ? null : table.landed(addition.snapshotId());
         if (landed != null) {
@@ -343,10 +363,36 @@ public final class Repeats {
 
     private @Nullable Receipt receiptOf(Lineage table, Addition addition, @Nullable Long head) {
         return named(addition)
-                .map(new RunRule(table, head)::receiptOf)
+                .map(run -> receiptOf(table, addition, run, head))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static @Nullable Receipt receiptOf(Lineage table, Addition addition, Run run, @Nullable Long head) {
+        Receipt receipt = new RunRule(table, head).receiptOf(run);
+        return receipt != null || run.kind() != Run.Kind.FLINK
+                ? receipt
+                : Witnesses.of(table, addition).map(it -> it.receiptOn(head)).orElse(null);
+    }
+
+    /**
+     * Whether a snapshot removes only what a rerun would: the files that the first run removed, or, in an overwrite, those
+     * that it added. Nothing shows which rows a new delete file removes.
+     */
+    private boolean removesNothingNew(Addition addition, RunFiles first) {
+        Addition.Files files = addition.files().get();
+        if (addition.summary().containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP) && !first.added(files.added())) {
+            return false;
+        }
+        if (files.removed().isEmpty()) {
+            // An encrypted snapshot shows no files.
+            return !addition.summary().containsKey(SnapshotSummary.DELETED_FILES_PROP);
+        }
+        return first.removed(files.removed())
+                || (first.added(files.removed())
+                        && additions.stream()
+                                .anyMatch(it -> !it.files().get().added().isEmpty()));
     }
 
     /** Where the addition's run landed on a branch, or null if it may land there now. Refuses it in any other case. */
@@ -364,7 +410,7 @@ public final class Repeats {
         }
         RunRule rule = new RunRule(table, head);
         for (Run run : named) {
-            Receipt receipt = rule.receiptOf(run);
+            Receipt receipt = receiptOf(table, addition, run, head);
             if (receipt != null) {
                 rule.requireWhole(run, receipt);
                 Origin first = Origin.of(table, receipt.snapshotId());
@@ -373,6 +419,13 @@ public final class Repeats {
                             run.describe() + " has landed, but may have been another change: it is not known to have"
                                     + " asked for all that this one does. This one was not applied",
                             receipt);
+                }
+                if (run.kind() == Run.Kind.WRITER
+                        && !WriterSteps.areIn(addition.summary())
+                        && !removesNothingNew(addition, new RunFiles(first.extras()))) {
+                    throw Refusal.cannotTell(run.describe()
+                            + " has landed, but may have been another change: this one removes other rows"
+                            + RunRule.REMEDY);
                 }
                 // What a rollback left of a run that spans two branches may be only this snapshot's forerunner.
                 boolean whole = !moves.feeds(first.branch(), addition.branch())
@@ -387,6 +440,9 @@ public final class Repeats {
         rule.requireNewPicks(picked, principal);
         named.forEach(run -> rule.requireNew(run, addition.summary()));
         SinkCheckpoints.requireNew(table, head, addition.summary());
+        if (!supersedes) {
+            Witnesses.of(table, addition).ifPresent(it -> it.requireNew(head));
+        }
         return null;
     }
 
@@ -422,7 +478,7 @@ public final class Repeats {
                 : named(addition.summary(), () -> addition.files().get().added(), principal);
     }
 
-    private static Stream<Run> named(Map<String, String> summary, Supplier<List<String>> files, String principal) {
+    static Stream<Run> named(Map<String, String> summary, Supplier<List<String>> files, String principal) {
         return Stream.of(
                         WriterSequence.runIn(summary, principal),
                         SinkCheckpoints.sparkRun(summary),

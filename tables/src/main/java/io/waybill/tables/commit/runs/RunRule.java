@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.Run;
 import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunRule {
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
-    private static final String REMEDY = ". Nothing was changed. Commit what the table lacks under a new number";
+    static final String REMEDY = ". Nothing was changed. Commit what the table lacks under a new number";
 
     private final Lineage table;
     private final Runs runs;
@@ -53,15 +54,30 @@ final class RunRule {
 
     /** Refuses a run that has this receipt, if its last snapshot may have been cherry-picked without the others. */
     void requireWhole(Run run, Receipt receipt) {
+        requireNoPiece(run);
         if (run.kind() != Run.Kind.WRITER) {
             return;
         }
         // Earlier releases recorded no pieces, so a landing that is not known to be the writer's own may be a pick.
         SnapshotInfo last = table.snapshot(receipt.snapshotId());
         boolean mayBePicked = last == null ? receiptOf(run.whole()) == null : !isNamedBy(run, last.summary());
-        if (!surelyLacks(run.piece()) || (mayBePicked && mayHaveParts(run))) {
-            throw Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
+        // Nor did they record every part, or compare a pick's files with its source's.
+        boolean isOldPick = last != null
+                && mayBePicked
+                && !new RunFiles(Origin.of(table, last.id()).extras()).areRecorded();
+        if (isOldPick || (mayBePicked && mayHaveParts(run))) {
+            throw onlyPartly(run);
         }
+    }
+
+    private void requireNoPiece(Run run) {
+        if (!surelyLacks(run.piece())) {
+            throw onlyPartly(run);
+        }
+    }
+
+    private static Refusal onlyPartly(Run run) {
+        return Refusal.cannotTell(run.describe() + " may be only partly on the branch" + REMEDY);
     }
 
     /** Keeps what {@link #requireWhole} needs to know of a snapshot that completes a run, for when that has expired. */
@@ -72,14 +88,16 @@ final class RunRule {
     }
 
     /** The {@linkplain Run#piece pieces} to record for a snapshot that brings these runs by a cherry-pick. */
-    List<Run> piecesOf(Map<String, String> summary, List<Run> picked) {
+    List<Run> piecesOf(Map<String, String> summary, List<Run> picked, PickClaim claim) {
         Long sourceId = Repeats.sourceIdIn(summary);
         SnapshotInfo source = table.snapshot(sourceId);
         // The source may expire while its pick is on the way.
         boolean expiredAsFirst = sourceId != null && source == null && table.beganItsCommit(sourceId);
         return picked.stream()
-                .filter(run -> run.kind() == Run.Kind.WRITER && !run.isPart())
-                .filter(run -> mayHaveParts(run) || (!expiredAsFirst && mayContinue(run, source)))
+                .filter(run -> !run.isPart())
+                .filter(run -> claim == PickClaim.DOUBTFUL
+                        || (run.kind() == Run.Kind.WRITER
+                                && (mayHaveParts(run) || (!expiredAsFirst && mayContinue(run, source)))))
                 .map(Run::piece)
                 .toList();
     }
@@ -116,6 +134,7 @@ final class RunRule {
         for (Run run : picked) {
             Receipt receipt = receiptOf(run);
             if (receipt != null && !run.isPart()) {
+                requireNoPiece(run);
                 throw Refusal.alreadyCommitted(run.describe() + " is on the branch already", receipt);
             }
             if (!runs.awaitsPublication(run, headId)) {

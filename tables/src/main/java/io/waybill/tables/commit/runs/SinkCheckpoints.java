@@ -12,6 +12,7 @@ import io.waybill.tables.state.SinkCheckpoint;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -96,6 +97,15 @@ public final class SinkCheckpoints {
                 .findFirst()
                 .map(at -> table.landed(at.id()))
                 .orElse(null);
+    }
+
+    /** Whether a branch may have a sink's commit, though a walk from its head ends before that. */
+    static boolean isOutOfSight(SinkCheckpoint commit, Lineage table, @Nullable Long headId) {
+        return table.ancestry().contains(headId, commit.place(table)) != Ancestry.Answer.NO
+                && (!table.retains(commit.snapshotId())
+                        || Stream.iterate(table.snapshot(headId), Objects::nonNull, at -> table.snapshot(at.parentId()))
+                                .limit(MAX_SNAPSHOTS_SEARCHED)
+                                .noneMatch(at -> at.id() == commit.snapshotId()));
     }
 
     /** The last commits of the streams that would take a snapshot with this summary for their own. */
