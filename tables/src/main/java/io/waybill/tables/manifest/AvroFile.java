@@ -26,6 +26,7 @@ import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -341,9 +342,41 @@ public final class AvroFile {
         for (Schema.Field field : record.getFields()) {
             Schema type = resolve(field.schema(), in);
             if (type.getType() != Schema.Type.NULL && !reader.read(names.get(field.pos()), type)) {
-                GenericDatumReader.skip(type, in);
+                skip(type, in);
             }
         }
+    }
+
+    /** Passes over a value that a reader could read. Avro's own skipping takes negative lengths, and looks into no sized block. */
+    static void skip(Schema type, Decoder in) throws IOException {
+        switch (type.getType()) {
+            case STRING, BYTES -> skipBytes(in);
+            case UNION -> skip(resolve(type, in), in);
+            case ENUM -> Objects.checkIndex(in.readEnum(), type.getEnumSymbols().size());
+            case RECORD -> {
+                for (Schema.Field field : type.getFields()) {
+                    skip(field.schema(), in);
+                }
+            }
+            case ARRAY -> {
+                for (long left = in.readArrayStart(); left > 0; left = left > 1 ? left - 1 : in.arrayNext()) {
+                    skip(type.getElementType(), in);
+                }
+            }
+            case MAP -> {
+                for (long left = in.readMapStart(); left > 0; left = left > 1 ? left - 1 : in.mapNext()) {
+                    skipBytes(in);
+                    skip(type.getValueType(), in);
+                }
+            }
+            default -> GenericDatumReader.skip(type, in);
+        }
+    }
+
+    private static void skipBytes(Decoder in) throws IOException {
+        int length = Math.toIntExact(in.readLong());
+        checkArgument(length >= 0, "a value has a negative length");
+        in.skipFixed(length);
     }
 
     /** The branch that a union takes at this point. */

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.apache.avro.file.DataFileConstants;
@@ -31,6 +34,7 @@ final class AvroStream {
     private final PushbackInputStream file;
     private final Decoder framing;
     private final Map<String, byte[]> header = new HashMap<>();
+    private final byte[] syncMarker;
 
     interface BlockReader {
         /** Returns whether to go on to the next block. */
@@ -51,10 +55,12 @@ final class AvroStream {
             if (name.equals(DataFileConstants.CODEC) || wanted.test(name)) {
                 header.put(name, readBytes());
             } else {
-                ByteStreams.skipFully(file, framing.readLong());
+                long length = framing.readLong();
+                checkArgument(length >= 0, "a field of its header has a negative size");
+                ByteStreams.skipFully(file, length);
             }
         }
-        ByteStreams.skipFully(file, DataFileConstants.SYNC_SIZE);
+        syncMarker = readBytes(DataFileConstants.SYNC_SIZE);
     }
 
     Map<String, byte[]> header() {
@@ -63,25 +69,39 @@ final class AvroStream {
 
     /** Returns whether the reader went on to the end. */
     boolean forEachBlock(BlockReader reader) throws IOException {
-        String codec = new String(header.getOrDefault(DataFileConstants.CODEC, new byte[0]), UTF_8);
+        String codec = new String(
+                header.getOrDefault(DataFileConstants.CODEC, DataFileConstants.NULL_CODEC.getBytes(UTF_8)), UTF_8);
+        boolean hadEmptyBlock = false;
         for (int next = file.read(); next >= 0; next = file.read()) {
             file.unread(next);
             long count = framing.readLong();
             long length = framing.readLong();
             checkArgument(count >= 0 && length >= 0, "a block has a negative size");
+            checkArgument(count == 0 || !hadEmptyBlock, "records follow an empty block, at which Java's reader stops");
+            hadEmptyBlock |= count == 0;
             InputStream stored = new FilterInputStream(ByteStreams.limit(file, length)) {
                 @Override
                 public void close() {}
             };
-            try (InputStream records = decompress(codec, stored, Math.clamp(length, 1, 8192))) {
+            try (CheckedInputStream records =
+                    new CheckedInputStream(decompress(codec, stored, Math.clamp(length, 1, 8192)), new CRC32())) {
                 if (!reader.read(count, records)) {
                     return false;
+                }
+                if (codec.equals(DataFileConstants.SNAPPY_CODEC)) {
+                    byte[] checksum =
+                            Ints.toByteArray((int) records.getChecksum().getValue());
+                    checkArgument(
+                            Arrays.equals(stored.readNBytes(checksum.length + 1), checksum),
+                            "a block's checksum is wrong");
                 }
             }
             if (stored.read() >= 0) {
                 stored.transferTo(OutputStream.nullOutputStream());
             }
-            ByteStreams.skipFully(file, DataFileConstants.SYNC_SIZE);
+            checkArgument(
+                    Arrays.equals(readBytes(DataFileConstants.SYNC_SIZE), syncMarker),
+                    "a block's sync marker is wrong");
         }
         return true;
     }
@@ -89,14 +109,18 @@ final class AvroStream {
     private byte[] readBytes() throws IOException {
         long length = framing.readLong();
         checkArgument(length >= 0 && length <= MAX_HEADER_VALUE_BYTES, "a field of its header is over 1 MB");
-        byte[] bytes = new byte[(int) length];
+        return readBytes((int) length);
+    }
+
+    private byte[] readBytes(int length) throws IOException {
+        byte[] bytes = new byte[length];
         ByteStreams.readFully(file, bytes);
         return bytes;
     }
 
     private static InputStream decompress(String codec, InputStream stored, int bufferBytes) throws IOException {
         return switch (codec) {
-            case "", DataFileConstants.NULL_CODEC -> stored;
+            case DataFileConstants.NULL_CODEC -> stored;
             case DataFileConstants.DEFLATE_CODEC ->
                 new InflaterInputStream(stored, new Inflater(true), bufferBytes) {
                     @Override

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.io.Decoder;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.util.ByteBuffers;
@@ -67,7 +66,7 @@ final class PartitionRanges {
             case STRING, BYTES -> ByteBuffers.toByteArray(in.readBytes(null));
             case FIXED -> readFixed(type, in);
             default -> {
-                GenericDatumReader.skip(type, in);
+                AvroFile.skip(type, in);
                 yield null;
             }
         };
