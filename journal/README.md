@@ -73,6 +73,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [A purge deletes only where nobody else has been](purging-unshared-directories.md)
 - [Which directory a new table may take](allotting-directories.md)
 - [One collector: a chain of differences, and no index of files](collector-design.md)
+- [A file that storage refuses stops only what needs it](refused-files.md)
 - [Orphans: only what was written while the table was managed](orphan-files.md)
 - [Deletion locks: two rows for a batch, and one for an area](deletion-locks-by-batch.md)
 - [Finishing with idle tables](idle-tables.md)

@@ -5,11 +5,10 @@
   symbolic link. The collector deleted all three.
 - **Cause:** storage resolved the names, so the commits passed. The collector and the index of directories took them for other files.
 - **Fix:** such a commit gets 422: from `SecondNames` for the slash, unless the table's own directory has it, and from `Links` for a link to another place in the
-  warehouse. For tables that hold the slash already, the collector spares a file whose `FileNames.twin` is live, and a directory is shared if its twin is.
+  warehouse. For tables that hold such names already, the collector compares `Warehouse.identity`, which drops surplus slashes and resolves links.
+  A directory is shared under any number of slashes, and a register or a survey also enters the directory to which a link leads. Nothing is deleted through a link to another table's directory.
 - **Test:** `TwinNamesTest` and `LinksTest`. Both failed without the fix.
 - **Cost:** a local file's real path, and each local root's, is resolved at its commit. A table whose own location leads through such a link takes no new file until that is
-  changed. The collector hashes each candidate's twin too. None of this was timed. No stored hash or key changed.
-- **Left:** names through a link, or with three or more slashes after the bucket, that a table holds already or brings by a register. So are two links to one place outside the
-  warehouse, links to manifests, and links under `check-data-files=false`.
-- **Open,** rank 2: the collector deletes a file that is live under such a name. `TwinNamesTest.theCollectorSparesAFileThatIsLiveThroughALink` and `theCollectorSparesAFileThatIsLiveWithThreeSlashes`
-  are expected to fail, and pass with the plain name. The fix left to try is to have the collector count each live name's identity and real path as live too.
+  changed. The collector resolves each local name that it reads. After the upgrade, tables with local files are surveyed once more, and remembered differences are read again. None of this was timed.
+- **First fix:** it looked only for one surplus slash, and resolved links only at a commit. The collector still deleted a file that was live with three slashes or through a link.
+- **Left:** two tables that reach one place outside the warehouse through two links, and a link outside the warehouse that leads into it.

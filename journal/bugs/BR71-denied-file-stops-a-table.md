@@ -1,7 +1,5 @@
 # BR71: one denied file stops a table, or its collection
 
-**Open,** rank 2.
-
 **Found by** a model, testing against what stores and gateways do at 60f72f1d.
 
 **How it showed.**
@@ -16,7 +14,9 @@
 - Only the old manifests say whether the table already has a file.
 - `Deletions.deleteAll` sends the first file alone and stops at a denial, and each look begins with the same file.
 
-**Suggested fix, not tried.** Give the cause to a read that gets `AccessDenied`. The census would need a lasting copy of every manifest's paths. Read a bulk deletion's result key by key, and note each denied file by itself.
+**Fix.** Both clients give the cause to a read that gets `AccessDenied`, and a HEAD's 403 is confirmed by a GET. A denied deletion [keeps a row of its own](../refused-files.md), and the other files go.
 
-**Test.** `IcebergS3GatewayTest.aReadThatStorageForbidsIsDenied`, `StalledDeletionTest.aFileThatMayNotBeDeletedKeepsNoOther` and `OldFilesTest.aNewFileLandsWhileStorageRefusesAnOldManifest`.
-The last replaces a test that required the 503. `noFileIsAddedTwiceWhileStorageRefusesAnOldManifestAndAppendsLandAfterwards` keeps what that one guarded.
+**Open,** rank 2: the census. No answer is right for both a new file and one that the refused manifest has, and [nothing else tells them apart](census-needs-old-manifests.md).
+
+**Test.** `IcebergS3GatewayTest.aReadThatStorageForbidsIsDenied` and `aBulkDeletionIsDeniedOnlyIfNoFileIsInDoubt`, and `StalledDeletionTest.aFileThatMayNotBeDeletedKeepsNoOther` and `aDeniedFileGoesOnceStorageAllowsIt`.
+`OldFilesTest.aNewFileLandsWhileStorageRefusesAnOldManifest` is expected to fail.

@@ -1,7 +1,5 @@
 # BR72: a gateway's 200 passes for an upload, a statistics file or a deletion
 
-**Open,** rank 2.
-
 **Found by** a model, testing against what stores and gateways do at 60f72f1d.
 
 **How it showed.** With Iceberg's `S3FileIO`, a proxy answered the completion of an upload in parts with an error page and status 200. The commit got 200, and a load named a metadata file that storage did not have.
@@ -9,6 +7,9 @@ By default that takes a file of 48 MB. The manual already admitted the other two
 
 **Cause.** `PageInterceptor` judges a list of operations that lacks `CompleteMultipartUpload`. The size of a statistics file is not compared. An empty reply to a deletion need not have storage's headers.
 
-**Suggested fix, not tried.** Judge every successful reply, and require an ETag of a completion. Compare the size of statistics.
+**Fix.** `StorageReplies` says what confirms each operation. A deletion needs a 204 or storage's headers. The start and the end of an upload in parts, a listing and a bulk deletion
+need their result in the body. A statistics file of another size than stated gets 400, once a listing has confirmed the size.
 
-**Test.** `IcebergS3GatewayTest.aPageDoesNotCompleteAnUploadInParts` and `anEmptyPageIsNoDeletion`, and `UnsoundFilesTest.aGatewaysPageDoesNotPassForAStatisticsFile`.
+**Cost.** A client that misstates the size of its statistics is refused. Mocks in `FaultyGatewayTest` confirmed deletions with a bare 200, and now answer 204.
+
+**Test.** `IcebergS3GatewayTest.aPageDoesNotCompleteAnUploadInParts`, `anEmptyPageIsNoDeletion` and `aPageIsNeitherAListingNorABulkDeletion`, and `UnsoundFilesTest.aGatewaysPageDoesNotPassForAStatisticsFile`.

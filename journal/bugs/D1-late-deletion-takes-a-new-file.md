@@ -10,4 +10,4 @@
 - **Cost:** a commit or register that names such a file gets 422 for good, as do up to 500 names for each batch whose node died or lost its majority.
   All of them were being deleted. Each keeps about 20 bytes. A file that the catalog wrote has no row once a later try has deleted it.
   Other deletions lose the same retries, so one lost reply delays the tidying of old marks by a minute.
-- **Left:** an `io-impl` that uses neither client, and repeats a deletion by itself, hides the first try.
+- An `io-impl` that uses neither client may hide its first try, so [all of its deletions count as unanswered](BR36-deletions-that-nothing-records.md).

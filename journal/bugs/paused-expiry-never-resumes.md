@@ -1,7 +1,5 @@
 # A managed table does not expire again after a pause
 
-**Open,** rank 2.
-
 **Found by** a model, testing the operator's tools on one node at 60f72f1d. It showed in two runs of two. The cause is from reading.
 
 **How it showed.**
@@ -14,6 +12,6 @@ A table that was made afterwards lost its overwritten file. 65 s after that, the
 
 **Cause.** `Expirer.expire` returns false while there is no retention, so `Janitor.tend` deletes the table's `Changed` row. Only a commit or a rename brings it back. By reading, the same holds for a table that is made managed before cluster format 2.
 
-**Suggested fix, not tried.** Keep that row while the table manages itself and has several snapshots. Or have the collector's visit ask for the expiry.
+**Fix.** A table with several snapshots keeps that row while its own properties ask for a retention (`Managed.asksForRetention`). A table that has lost the row already needs one commit.
 
 **Test.** `StalledDeletionTest.expiryResumesAfterAPause`.

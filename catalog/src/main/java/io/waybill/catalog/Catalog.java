@@ -130,7 +130,7 @@ public final class Catalog {
         this.reads = new TableReads(ledger, pipeline, turns, warehouse, checks);
         this.history = new HistoryReads(ledger, checks);
         this.views = new Views(ledger, warehouse, platform.random());
-        this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform, settings.collectorRequests());
+        this.janitor = new Janitor(ledger, pipeline, warehouse, checks, platform, settings);
     }
 
     /** The table whose owner should serve a request, or null if any node will do. */

@@ -11,6 +11,7 @@ import java.util.List;
  * @param maxInFlight the changes that this node works on at once; beyond that it answers 429
  * @param workingBytes the heap that requests may take between them, for parsed bodies and files
  * @param collectorRequests how many requests a second this node may send to storage in order to delete files
+ * @param hidesRetries whether the FileIO may repeat a deletion without saying so, as any foreign one may
  */
 public record Settings(
         List<String> warehouses,
@@ -18,7 +19,8 @@ public record Settings(
         long cacheBytes,
         int maxInFlight,
         long workingBytes,
-        int collectorRequests) {
+        int collectorRequests,
+        boolean hidesRetries) {
     public static final int DEFAULT_COLLECTOR_REQUESTS = 5000;
     public static final long DEFAULT_WORKING_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
@@ -28,6 +30,6 @@ public record Settings(
 
     public Settings(
             List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight, long workingBytes) {
-        this(warehouses, checkDataFiles, cacheBytes, maxInFlight, workingBytes, DEFAULT_COLLECTOR_REQUESTS);
+        this(warehouses, checkDataFiles, cacheBytes, maxInFlight, workingBytes, DEFAULT_COLLECTOR_REQUESTS, false);
     }
 }

@@ -428,7 +428,12 @@ class AppendOnlyTest extends OnOneTable {
 
     private static void setStatistics(Table of, String path) {
         of.updateStatistics()
-                .setStatistics(new GenericStatisticsFile(of.currentSnapshot().snapshotId(), path, 1, 1, List.of()))
+                .setStatistics(new GenericStatisticsFile(
+                        of.currentSnapshot().snapshotId(),
+                        path,
+                        of.io().newInputFile(path).getLength(),
+                        1,
+                        List.of()))
                 .commit();
     }
 

@@ -71,7 +71,8 @@ class BackgroundWorkTest extends OnOneTable {
                 TableState.read(catalog.ledger, tableId, null),
                 catalog.ledger.rows(),
                 retention,
-                _ -> null);
+                _ -> null,
+                _ -> true);
 
         ManageSnapshots refs = table.manageSnapshots();
         (switch (how) {

@@ -39,6 +39,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An unregistered table lives on elsewhere, so its files stay, whatever the rows still say of it. */
 class DepartedTablesTest {
@@ -373,6 +374,26 @@ class DepartedTablesTest {
         sweepAfter(26, 1);
 
         assertThat(catalog.io.fileExists(unshared.location())).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Releases before 6335daf kept no row of such a table",
+            withExceptions = AssertionError.class)
+    void aPurgeSparesWhatAnEarlyReleaseLetLeaveUnread() {
+        String file = neighboursFile();
+        encryptedAppendOf(file).run();
+        catalog.send(Operation.UNREGISTER_TABLE, "t", "");
+        sweepAfter(26, 1);
+        Edit.Put note = (Edit.Put) Footprint.departureFrom(catalog.warehouse);
+        catalog.ledger
+                .propose(new Command(null, List.of(), List.of(new Edit.Delete(note.key()))))
+                .join();
+
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "stays", Map.of("purgeRequested", "true"));
+        sweepAfter(26, 1);
+
+        assertThat(catalog.io.fileExists(file)).isTrue();
     }
 
     /** Creates the table, and returns its first commit. */

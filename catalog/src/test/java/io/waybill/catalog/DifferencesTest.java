@@ -28,7 +28,8 @@ class DifferencesTest {
     private final TestCatalog catalog = new TestCatalog();
     private final PacedStorage storage = new PacedStorage(
             new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false),
-            () -> {});
+            () -> {},
+            false);
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("differences.seeds", 6));

@@ -193,7 +193,12 @@ class LongHistoryUpkeepTest extends OnOneTable {
 
     private Expiry expiryKeeping(int snapshots) {
         return new Expiry(
-                draft(), committed(), watched.ledger.rows(), _ -> new Retention(1, snapshots), _ -> Grace.USUAL);
+                draft(),
+                committed(),
+                watched.ledger.rows(),
+                _ -> new Retention(1, snapshots),
+                _ -> Grace.USUAL,
+                _ -> true);
     }
 
     private void carryOut(Expiry expiry) {

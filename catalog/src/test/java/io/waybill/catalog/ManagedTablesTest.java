@@ -614,7 +614,7 @@ class ManagedTablesTest {
         Set<String> others = Set.copyOf(Sets.difference(catalog.files, Sets.difference(before, reached())));
         Warehouse warehouse = new Warehouse(
                 catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
-        PacedStorage storage = new PacedStorage(warehouse, () -> {});
+        PacedStorage storage = new PacedStorage(warehouse, () -> {}, false);
         List<Look> looks = new ArrayList<>();
         do {
             looks.add(new Look(

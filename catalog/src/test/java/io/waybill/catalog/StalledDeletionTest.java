@@ -10,10 +10,13 @@ import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.tables.cleanup.Retention;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
@@ -28,7 +31,9 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsBulkOperations;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may keep a managed table's erased file in storage, and what may not. */
 class StalledDeletionTest {
@@ -36,6 +41,7 @@ class StalledDeletionTest {
             Map.of(Managed.PROPERTY, "true", TableProperties.MAX_SNAPSHOT_AGE_MS, "1");
 
     private final TestCatalog catalog = new TestCatalog();
+    private final Set<String> denied = ConcurrentHashMap.newKeySet();
 
     @Test
     void anErasedFileGoesBesideARegisteredTableAndAnothersUpload() {
@@ -46,9 +52,6 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The survey of a registered table ends at an archived list, and every deletion waits for it",
-            withExceptions = AssertionError.class)
     void anArchivedListHoldsUpNoOtherTable() {
         registerTableWhoseOldList(list -> {
             catalog.unopenable.put(list, "InvalidObjectState");
@@ -60,9 +63,6 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a table's erasure takes back the note that it is unreadable",
-            withExceptions = AssertionError.class)
     void aListInAFormerBucketHoldsNothingUpOnceItHasExpired() {
         Table registered = registerTableWhoseOldList(_ -> "s3://former/list.avro");
         registered
@@ -75,9 +75,6 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The directory of a loose file counts as its table's, with all that lies below it",
-            withExceptions = AssertionError.class)
     void aFileAtTheTopOfTheWarehouseHoldsUpNoOtherTable() {
         addToAnotherTable("/seed.parquet");
 
@@ -85,9 +82,6 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "During the pause the janitor forgets that the table has changed",
-            withExceptions = AssertionError.class)
     void expiryResumesAfterAPause() {
         setOnNamespace(Retention.ENABLED, "false");
         List<String> erased = erase(1);
@@ -101,38 +95,120 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Each look begins with the same file, and ends when its deletion is denied",
-            withExceptions = AssertionError.class)
     void aFileThatMayNotBeDeletedKeepsNoOther() {
         List<String> erased = erase(3);
-        // It deletes in bulk, as S3 does.
-        FileIO bucket = Reflection.newProxy(SupportsBulkOperations.class, (_, method, arguments) -> {
-            if (!method.getName().startsWith("delete")) {
-                return method.invoke(catalog.io, arguments);
-            }
-            List<Object> files =
-                    Lists.newArrayList(arguments[0] instanceof Iterable<?> batch ? batch : List.of(arguments[0]));
-            boolean isDenied = files.remove(erased.getFirst());
-            files.stream().map(String::valueOf).filter(catalog.io::fileExists).forEach(catalog.io::deleteFile);
-            if (isDenied) {
-                throw new UncheckedIOException(new AccessDeniedException(erased.getFirst()));
-            }
-            return null;
-        });
-        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
-        catalog.owner = new Catalog(
-                catalog.ledger, bucket, settings, Platform.system(), request -> catalog.owner.handle(request));
+        denyDeletionOf(erased.getFirst());
 
         sweepForDays();
 
         assertThat(erased).filteredOn(catalog.io::fileExists).containsExactly(erased.getFirst());
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, false", "2, false", "0, true", "2, true"})
+    void aDeniedFileGoesOnceStorageAllowsIt(int index, boolean byAPurge) {
+        List<String> erased = erase(4);
+        denyDeletionOf(erased.get(index));
+        if (byAPurge) {
+            purge("t");
+        }
+        sweepForDays();
+        assertThat(erased).filteredOn(catalog.io::fileExists).containsExactly(erased.get(index));
+
+        denied.clear();
+        sweepForDays();
+
+        assertThat(erased).noneMatch(catalog.io::fileExists);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anArchivedListKeepsOnlyItsOwnFilesAndOnlyUntilItIsThawed(boolean byAPurge) {
+        List<String> behindIt = erase(1);
+        Table table = catalog.table("t", "engine");
+        String list = table.snapshots().iterator().next().manifestListLocation();
+        String manifest =
+                table.currentSnapshot().allManifests(catalog.io).getFirst().path();
+        DataFile later = fileAt(table.location() + "/data/later.parquet");
+        table.newAppend().appendFile(later).commit();
+        table.newDelete().deleteFile(later).commit();
+        catalog.unopenable.putAll(Map.of(list, "InvalidObjectState", manifest, "InvalidObjectState"));
+        if (byAPurge) {
+            purge("t");
+        }
+        sweepForDays();
+        assertThat(catalog.io.fileExists(later.location())).isFalse();
+
+        catalog.unopenable.clear();
+        sweepForDays();
+
+        assertThat(behindIt).noneMatch(catalog.io::fileExists);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deletionWaitsForAnotherTablesArchivedListToThaw(boolean byAPurge) {
+        registerTableWhoseOldList(list -> {
+            catalog.unopenable.put(list, "InvalidObjectState");
+            return list;
+        });
+        List<String> erased = erase(1);
+        if (byAPurge) {
+            purge("t");
+        }
+        sweepForDays();
+        assertThat(erased).allMatch(catalog.io::fileExists);
+
+        catalog.unopenable.clear();
+        sweepForDays();
+
+        assertThat(erased).noneMatch(catalog.io::fileExists);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPurgeHeedsItsNamespaceEvenIfThatIsDroppedToo(boolean dropsNamespace) {
+        setOnNamespace(TableProperties.GC_ENABLED, "false");
+        List<String> erased = erase(1);
+        purge("t");
+        if (dropsNamespace) {
+            checkState(catalog.send(Operation.DROP_NAMESPACE, "", "").status() == 204);
+        }
+
+        sweepForDays();
+
+        assertThat(erased).allMatch(catalog.io::fileExists);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "The collector inherits waybill.managed, but not gc.enabled",
-            withExceptions = AssertionError.class)
+    void aTablesOwnGcSettingWinsOverItsNamespaces() {
+        setOnNamespace(TableProperties.GC_ENABLED, "false");
+        List<String> erased = erase(1);
+        catalog.table("t", "engine")
+                .updateProperties()
+                .set(TableProperties.GC_ENABLED, "true")
+                .commit();
+
+        sweepForDays();
+
+        assertThat(erased).noneMatch(catalog.io::fileExists);
+    }
+
+    @Test
+    void aFileAtTheTopOfTheWarehouseHoldsNothingUpOnceItsTableIsErased() {
+        setOnNamespace(Retention.ENABLED, "false");
+        List<String> erased = erase(1);
+        addToAnotherTable("/seed.parquet");
+        purge("other");
+        sweepForDays();
+
+        setOnNamespace(Retention.ENABLED, "true");
+        sweepForDays();
+
+        assertThat(erased).noneMatch(catalog.io::fileExists);
+    }
+
+    @Test
     void aNamespaceThatForbidsDeletionKeepsItsTablesFiles() {
         setOnNamespace(TableProperties.GC_ENABLED, "false");
         List<String> erased = erase(1);
@@ -140,6 +216,37 @@ class StalledDeletionTest {
         sweepForDays();
 
         assertThat(erased).allMatch(catalog.io::fileExists);
+    }
+
+    /** The storage deletes in bulk, as S3 does. */
+    private void denyDeletionOf(String file) {
+        denied.add(file);
+        FileIO bucket = Reflection.newProxy(SupportsBulkOperations.class, (_, method, arguments) -> {
+            if (!method.getName().startsWith("delete")) {
+                try {
+                    return method.invoke(catalog.io, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            }
+            List<Object> files =
+                    Lists.newArrayList(arguments[0] instanceof Iterable<?> batch ? batch : List.of(arguments[0]));
+            boolean isDenied = files.removeAll(denied);
+            files.stream().map(String::valueOf).filter(catalog.io::fileExists).forEach(catalog.io::deleteFile);
+            if (isDenied) {
+                throw new UncheckedIOException(new AccessDeniedException(file));
+            }
+            return null;
+        });
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        catalog.owner = new Catalog(
+                catalog.ledger, bucket, settings, Platform.system(), request -> catalog.owner.handle(request));
+    }
+
+    private void purge(String table) {
+        checkState(catalog.get(catalog.owner, Operation.DROP_TABLE, table, Map.of("purgeRequested", "true"))
+                        .status()
+                == 204);
     }
 
     private void assertAnErasedFileGoes() {

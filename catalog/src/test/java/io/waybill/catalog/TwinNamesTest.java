@@ -1,8 +1,10 @@
 package io.waybill.catalog;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.names.Managed;
+import io.waybill.tables.files.Locations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -16,13 +18,14 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** MinIO takes {@code s3://bucket//key} for {@code s3://bucket/key}, in a warehouse that is a whole bucket. */
 class TwinNamesTest {
@@ -72,18 +75,61 @@ class TwinNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The collector looks for only one surplus slash", withExceptions = AssertionError.class)
     void theCollectorSparesAFileThatIsLiveWithThreeSlashes() {
         assertSparedUnder(name -> name.replace(BUCKET, BUCKET + "//"));
     }
 
     @Test
-    @ExpectedToFail(value = "Only a commit resolves links", withExceptions = AssertionError.class)
     void theCollectorSparesAFileThatIsLiveThroughALink(@TempDir Path lake) throws IOException {
         Path link = Files.createSymbolicLink(lake.resolve("latest"), lake);
         serve(lake.toString());
 
         assertSparedUnder(name -> link.resolve(lake.relativize(onDisk(name))).toString());
+    }
+
+    @Test
+    void theCollectorSparesAFileThatARegisteredTableHasWithThreeSlashes() {
+        assertSparedInARegisteredTableUnder(BUCKET, name -> name.replace(BUCKET, BUCKET + "//"));
+    }
+
+    @Test
+    void theCollectorSparesAFileThatARegisteredTableHasThroughALink(@TempDir Path lake) throws IOException {
+        Path link = Files.createSymbolicLink(lake.resolve("latest"), lake);
+        serve(lake.toString());
+
+        assertSparedInARegisteredTableUnder(
+                lake.toString(),
+                name -> link.resolve(lake.relativize(onDisk(name))).toString());
+    }
+
+    private void assertSparedInARegisteredTableUnder(String root, UnaryOperator<String> secondName) {
+        Table table = managed("lender");
+        DataFile file = Lake.file(table);
+        addAndDelete(table, file);
+        DataFile borrowed = DataFiles.builder(table.spec())
+                .copy(file)
+                .withPath(secondName.apply(file.location()))
+                .build();
+        catalog.io.addFile(borrowed.location(), new byte[1]);
+        // A register takes surplus slashes only in the table's own directories.
+        Map<String, String> properties =
+                root.equals(BUCKET) ? Map.of("write.data.path", Locations.directoryOf(borrowed.location())) : Map.of();
+        Prepared elsewhere = new Prepared(
+                TableMetadata.newTableMetadata(table.schema(), table.spec(), root + "/borrower", properties),
+                catalog.io);
+        elsewhere.then(it -> it.newFastAppend().appendFile(borrowed).commit());
+        String metadata = root + "/borrower/metadata/v1.metadata.json";
+        catalog.io.addFile(
+                metadata, TableMetadataParser.toJson(elsewhere.current()).getBytes(UTF_8));
+        Reply registered = catalog.send(
+                Operation.REGISTER_TABLE,
+                "",
+                "{\"name\": \"borrower\", \"metadata-location\": \"%s\"}".formatted(metadata));
+        assertThat(registered.status()).as(TestCatalog.text(registered)).isEqualTo(200);
+
+        collect();
+
+        assertThat(catalog.files).contains(file.location());
     }
 
     private void assertSparedUnder(UnaryOperator<String> secondName) {

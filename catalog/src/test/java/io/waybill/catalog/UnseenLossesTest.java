@@ -79,10 +79,10 @@ class UnseenLossesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A FileIO that repeats a deletion by itself hides that its first try is still on its way",
-            withExceptions = AssertionError.class)
     void aDeletionThatArrivesLateTakesNoNewFileOfThatName() {
+        Settings foreign = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000, 64 << 20, 5000, true);
+        catalog.owner = new Catalog(
+                catalog.ledger, catalog.io, foreign, Platform.system(), request -> catalog.owner.handle(request));
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());
         get(Operation.DROP_TABLE, Map.of("purgeRequested", "true"));
         catalog.advance(Duration.ofHours(26));

@@ -18,7 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Files that are damaged or missing when a commit names them, or when their table comes back. */
 class UnsoundFilesTest extends OnOneTable {
     @Test
-    @ExpectedToFail(value = "The catalog's Avro reader skips sync markers", withExceptions = AssertionError.class)
     void aListWithAWrongSyncMarkerIsRefused() {
         Prepared append = Prepared.append(table, Lake.file(table));
         breakLastMarker(append.snapshot().manifestListLocation());
@@ -27,7 +26,6 @@ class UnsoundFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The catalog's Avro reader skips sync markers", withExceptions = AssertionError.class)
     void aManifestWithAWrongSyncMarkerIsRefused() {
         Prepared append = Prepared.append(table, Lake.file(table));
         breakLastMarker(append.snapshot().allManifests(catalog.io).getFirst().path());
@@ -36,7 +34,6 @@ class UnsoundFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The size of a statistics file is not compared", withExceptions = AssertionError.class)
     void aGatewaysPageDoesNotPassForAStatisticsFile() {
         assertThat(commit(setStatistics(4096)).status()).isNotEqualTo(200);
     }

@@ -20,9 +20,6 @@ class UntrackedFilesTest extends OnOneTable {
     private final Snapshot first = land(Prepared.append(table, rows)).snapshot();
 
     @Test
-    @ExpectedToFail(
-            value = "A replay is checked only for deleted manifest lists",
-            withExceptions = AssertionError.class)
     void aRetrysReplyNamesNoDeletedStatistics() {
         manage();
         String key = catalog.newKey();

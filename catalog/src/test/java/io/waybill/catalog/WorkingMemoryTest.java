@@ -119,6 +119,7 @@ class WorkingMemoryTest {
         String path = catalog.newFile(0).location();
         assertThat(roomy.handle(statistics(path, 1)).status()).isEqualTo(200);
         restart();
+        catalog.io.addFile(path, new byte[2]);
 
         Reply reply = catalog.owner.handle(statistics(path, 2));
 

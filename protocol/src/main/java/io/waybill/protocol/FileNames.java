@@ -54,15 +54,6 @@ public final class FileNames {
                 .orElseThrow();
     }
 
-    /** Its name with a slash too many after the bucket, or with none too many if it has some. Any other has no twin but itself. */
-    public static String twin(String location) {
-        String name = canonical(location);
-        int keyStart = name.indexOf('/', S3.length()) + 1;
-        return name.startsWith(S3) && keyStart > 0 && !name.startsWith("/", keyStart)
-                ? name.substring(0, keyStart) + "/" + name.substring(keyStart)
-                : identity(name);
-    }
-
     /** A file system takes several slashes for one, as S3 does not. Two at the start come before a host's name. */
     private static String withSingleSlashes(String path) {
         return path.contains("//") ? INNER_SLASHES.matcher(path).replaceAll("/") : path;

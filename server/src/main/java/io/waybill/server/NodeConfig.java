@@ -9,6 +9,7 @@ import com.google.common.collect.Maps;
 import io.waybill.catalog.Settings;
 import io.waybill.ledger.raft.Member;
 import io.waybill.server.http.Listener;
+import io.waybill.storage.Storage;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.StandardCharsets;
@@ -178,7 +179,8 @@ public final class NodeConfig {
                 bytes(Option.CACHE_SIZE),
                 count(Option.MAX_CHANGES),
                 bytes(Option.MAX_WORKING),
-                count(Option.COLLECTOR_REQUESTS));
+                count(Option.COLLECTOR_REQUESTS),
+                Storage.isForeign(storage()));
     }
 
     /** What a client's {@code warehouse} may be. */

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.waybill.storage.Storage;
-import io.waybill.storage.s3.LeanS3FileIO;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
@@ -18,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileIO;
 import org.junit.jupiter.api.AfterEach;
@@ -27,13 +27,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that uses Iceberg's S3FileIO takes no gateway's page for storage's answer either. */
 class IcebergS3GatewayTest {
     private static final String ROOT = "s3://warehouse";
     private static final String FILE = ROOT + "/file";
     private static final String ICEBERGS = "org.apache.iceberg.aws.s3.S3FileIO";
+    private static final String OURS = "io.waybill.storage.s3.LeanS3FileIO";
 
     private final AtomicInteger requests = new AtomicInteger();
     private volatile int firstStatus;
@@ -105,9 +106,7 @@ class IcebergS3GatewayTest {
     }
 
     static Stream<Arguments> pagesAndClients() {
-        return Stream.of("{}", "")
-                .flatMap(page ->
-                        Stream.of(ICEBERGS, LeanS3FileIO.class.getName()).map(it -> Arguments.of(page, it)));
+        return Stream.of("{}", "").flatMap(page -> Stream.of(ICEBERGS, OURS).map(it -> Arguments.of(page, it)));
     }
 
     @Test
@@ -160,9 +159,6 @@ class IcebergS3GatewayTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The reply that completes an upload in parts is not judged",
-            withExceptions = AssertionError.class)
     void aPageDoesNotCompleteAnUploadInParts() {
         status = 200;
         gateway.createContext("/warehouse/large", exchange -> {
@@ -183,24 +179,58 @@ class IcebergS3GatewayTest {
                 .hasStackTraceContaining("CompleteMultipartUpload");
     }
 
-    @Test
-    @ExpectedToFail(value = "Any empty 200 is taken for storage's", withExceptions = AssertionError.class)
-    void anEmptyPageIsNoDeletion() {
+    @ParameterizedTest
+    @ValueSource(strings = {ICEBERGS, OURS})
+    void anEmptyPageIsNoDeletion(String client) {
+        io.close();
+        open(client);
         status = 200;
 
         assertThatThrownBy(() -> warehouse.delete(FILE)).isInstanceOf(StorageException.class);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Only a deletion's 403 counts as a denial, so a search takes a denied list for an outage",
-            withExceptions = AssertionError.class)
-    void aReadThatStorageForbidsIsDenied() {
+    @ParameterizedTest
+    @ValueSource(strings = {ICEBERGS, OURS})
+    void aReadThatStorageForbidsIsDenied(String client) {
+        io.close();
+        open(client);
         status = 403;
-        body = "<Error><Code>AccessDenied</Code></Error>";
+        for (String code : List.of("AccessDenied", "SignatureDoesNotMatch", "InvalidAccessKeyId", "")) {
+            body = "<Error><Code>" + code + "</Code></Error>";
+            Predicate<Throwable> isClassed =
+                    it -> it instanceof StorageException failure && failure.wasDenied() == code.equals("AccessDenied");
 
-        assertThatThrownBy(() -> warehouse.read(FILE))
-                .matches(it -> it instanceof StorageException failure && failure.wasDenied());
+            assertThatThrownBy(() -> warehouse.read(FILE)).matches(isClassed);
+            assertThatThrownBy(() -> warehouse.exists(FILE)).matches(isClassed);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {ICEBERGS, OURS})
+    void aPageIsNeitherAListingNorABulkDeletion(String client) {
+        io.close();
+        open(client);
+        status = 200;
+        for (String page : List.of("", "<html>Back soon</html>")) {
+            body = page;
+
+            assertThatThrownBy(() -> warehouse.list(FILE, 1, _ -> {})).isInstanceOf(StorageException.class);
+            assertThatThrownBy(() -> warehouse.deleteInBulk(List.of(FILE, FILE + 2)))
+                    .isInstanceOf(StorageException.class);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"403, true", "504, false"})
+    void aBulkDeletionIsDeniedOnlyIfNoFileIsInDoubt(int answerToEach, boolean denied) {
+        io.close();
+        open(OURS);
+        firstStatus = 200;
+        status = answerToEach;
+        body = "<DeleteResult><Error><Key>file</Key><Code>AccessDenied</Code></Error></DeleteResult>";
+
+        assertThatThrownBy(() -> warehouse.deleteInBulk(List.of(FILE, FILE + 2)))
+                .matches(it -> it instanceof StorageException failure && failure.wasDenied() == denied);
     }
 
     private void answer(HttpExchange exchange) throws IOException {

@@ -37,9 +37,15 @@ public final class Storage {
                             name));
         }
         FileIO io = open(warehouses.getFirst(), properties);
-        return io instanceof WholeFileIO || io.getClass().getName().equals(ICEBERG_S3)
-                ? io
-                : ConfirmingFileIO.around(io);
+        return io instanceof WholeFileIO || !isForeign(properties) ? io : ConfirmingFileIO.around(io);
+    }
+
+    /** Whether {@code io-impl} names a FileIO whose requests and replies Waybill cannot see. */
+    public static boolean isForeign(Map<String, String> properties) {
+        String chosen = properties.get(CatalogProperties.FILE_IO_IMPL);
+        return chosen != null
+                && !List.of(ICEBERG_S3, LeanS3FileIO.class.getName(), LocalFileIO.class.getName())
+                        .contains(chosen);
     }
 
     private static Class<? extends FileIO> defaultFor(String warehouse) {

@@ -9,12 +9,12 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.NotFoundException;
-import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.DelegateFileIO;
 import org.apache.iceberg.io.FileInfo;
 import org.apache.iceberg.io.InputFile;
@@ -22,8 +22,6 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A FileIO for metadata, which is mostly small and wanted whole: opening a stream is one read, with more only for a large
@@ -32,7 +30,6 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class WholeFileIO implements DelegateFileIO {
     private static final long serialVersionUID = 1;
-    private static final Logger LOG = LoggerFactory.getLogger(WholeFileIO.class);
     protected static final int MAX_FILE_BYTES = 256 << 20;
     /** What is read before the caller has asked for anything, and so before it could make room. */
     private static final int FIRST_PART_BYTES = 256 << 10;
@@ -106,13 +103,16 @@ public abstract class WholeFileIO implements DelegateFileIO {
 
     @Override
     public void deleteFiles(Iterable<String> locations) {
-        long failures = Streams.stream(locations)
+        BulkDeletion outcome = new BulkDeletion();
+        deleteEach(locations, outcome);
+        outcome.requireDone();
+    }
+
+    protected void deleteEach(Iterable<String> locations, BulkDeletion outcome) {
+        Streams.stream(locations)
                 .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, this::tryDelete))
-                .filter(deleted -> !deleted)
-                .count();
-        if (failures > 0) {
-            throw new BulkDeletionFailureException(Math.toIntExact(failures));
-        }
+                .flatMap(Optional::stream)
+                .forEach(failure -> outcome.fail(1, failure));
     }
 
     @Override
@@ -124,13 +124,12 @@ public abstract class WholeFileIO implements DelegateFileIO {
         return new UncheckedIOException("Cannot %s %s: %s".formatted(verb, location, cause.getMessage()), cause);
     }
 
-    private boolean tryDelete(String location) {
+    private Optional<UncheckedIOException> tryDelete(String location) {
         try {
             deleteFile(location);
-            return true;
+            return Optional.empty();
         } catch (UncheckedIOException e) {
-            LOG.warn(e.getMessage());
-            return false;
+            return Optional.of(e);
         }
     }
 

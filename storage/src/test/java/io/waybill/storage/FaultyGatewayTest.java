@@ -111,7 +111,7 @@ class FaultyGatewayTest {
     @ValueSource(ints = {502, 504})
     void aDeletionThatAGatewayGaveUpOnIsNotQuietlyTriedAgain(int status) {
         AtomicInteger tries = new AtomicInteger();
-        gateway = (method, _) -> reply(method, tries.getAndIncrement() == 0 ? status : 200, "");
+        gateway = (method, _) -> reply(method, tries.getAndIncrement() == 0 ? status : 204, "");
         assertThatThrownBy(() -> io.deleteFile(FILE)).isInstanceOf(UncheckedIOException.class);
     }
 
@@ -129,7 +129,7 @@ class FaultyGatewayTest {
     @CsvSource({"400, ''", "501, ''", "200, <DeleteResult><Error><Code>InternalError</Code></Error></DeleteResult>"})
     void aBatchOfDeletionsThatStorageRefusesGoesOneFileAtATime(int status, String body) {
         AtomicInteger tries = new AtomicInteger();
-        gateway = (method, _) -> tries.getAndIncrement() == 0 ? reply(method, status, body) : reply(method, 200, "");
+        gateway = (method, _) -> tries.getAndIncrement() == 0 ? reply(method, status, body) : reply(method, 204, "");
         io.deleteFiles(List.of(FILE, FILE + 2));
         assertThat(tries).hasValue(3);
     }
@@ -139,7 +139,7 @@ class FaultyGatewayTest {
         AtomicInteger tries = new AtomicInteger();
         gateway = (method, _) -> tries.getAndIncrement() == 0
                 ? reply(method, 503, "<Error><Code>SlowDown</Code></Error>")
-                : reply(method, 200, "");
+                : reply(method, 204, "");
         io.deleteFile(FILE);
         assertThat(tries).hasValue(2);
     }

@@ -8,11 +8,9 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
-import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
-import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import java.util.List;
 import java.util.Locale;
@@ -35,7 +33,7 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
 
     /** Returns the table's directories, which the notices now cover. */
     public List<String> note(long tableId, String uuid) {
-        survey(tableId);
+        Footprints.surveyNow(tableId, ledger, warehouse);
         List<String> covered = directories(new Overlay(ledger.rows(), List.of()), tableId);
         List<String> directories = covered;
         while (directories.size() > MAX_DIRECTORIES) {
@@ -72,27 +70,12 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
 
     /** Keeps every purge from the files of a table that has left for good, if even now they cannot be found out. */
     public List<Edit> spareUnknownFiles(long tableId) {
-        survey(tableId);
+        Footprints.surveyNow(tableId, ledger, warehouse);
         if (!Footprint.mayBeAnywhere(new Overlay(ledger.rows(), List.of()), tableId)) {
             return List.of();
         }
         LOG.warn("Table {} has left with files that the catalog cannot read, so no purge deletes again", tableId);
         return warehouse.roots().stream().map(Footprint::departureFrom).toList();
-    }
-
-    /** That storage will not show all its files must not keep a table from leaving. */
-    private void survey(long tableId) {
-        try {
-            Footprints.surveyNow(tableId, ledger, warehouse);
-        } catch (StorageException e) {
-            if (!e.isArchived() && !e.wasDenied()) {
-                throw e;
-            }
-            LOG.warn(
-                    "Table {} is noted as leaving with files anywhere, so after a restore the catalog deletes none: {}",
-                    tableId,
-                    MetadataJson.quote(String.valueOf(e.getMessage())));
-        }
     }
 
     /** Whether a table may ever have left with this UUID, or with files in these directories. */

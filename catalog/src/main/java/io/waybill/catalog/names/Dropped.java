@@ -11,14 +11,17 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.RowKind;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
@@ -47,12 +50,19 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
                 new Packer().flag(purge).pack());
         transaction.put(timeKey(tableId), new Packer().number(at).flag(purge).pack());
         transaction.edit(List.of(new Edit.Note(timeKey(tableId), new byte[0])));
+        // The namespace may be gone by the time of the purge.
+        if (purge
+                && !new Managed(transaction.uncheckedRows(), Inherited.fixed(transaction, name.namespace()))
+                        .allowsGc(Map.of())) {
+            transaction.put(noGcKey(tableId), new byte[0]);
+        }
     }
 
     /** Forgets the drop, for a table that gets a name again. */
     public void undo(Transaction transaction) {
         transaction.delete(key());
         transaction.delete(timeKey(tableId));
+        transaction.delete(noGcKey(tableId));
         transaction.delete(Overlaps.key(tableId));
         transaction.delete(departureKey(tableId));
     }
@@ -153,6 +163,13 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
         return rows.get(RowKind.DROPPED_AT.of(tableId).tag('p').pack()) != null;
     }
 
+    /** Whether its purge may take data files: by its own {@code gc.enabled}, or else by the inherited one, at the drop and now. */
+    public boolean allowsGc(Rows rows, Definition table) {
+        return Managed.in(name.namespace(), rows).allowsGc(table)
+                && (table.metadata().properties().containsKey(TableProperties.GC_ENABLED)
+                        || rows.get(noGcKey(tableId)) == null);
+    }
+
     public boolean isFinal(Rows rows) {
         return rows.get(finalKey(tableId)) != null;
     }
@@ -193,6 +210,10 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
 
     private static byte[] timeKey(long tableId) {
         return RowKind.DROPPED_AT.of(tableId).pack();
+    }
+
+    private static byte[] noGcKey(long tableId) {
+        return RowKind.DROPPED_AT.of(tableId).tag('k').pack();
     }
 
     private static byte[] finalKey(long tableId) {

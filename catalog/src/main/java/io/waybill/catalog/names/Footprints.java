@@ -6,22 +6,27 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.cleanup.FootprintScan;
+import io.waybill.tables.commit.Encryption;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Unreadable;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the index of directories up to date before anything relies on it. Earlier releases kept none, or left files
@@ -37,8 +42,11 @@ public final class Footprints {
     /** Says that the tables have been entered again whose survey skipped some of their lists. */
     private static final byte[] EVERY_LIST = Bytes.concat(COMPLETE, new byte[1]);
 
+    /** That row's value, once those with local files have been entered where their symbolic links lead. */
+    private static final byte[] EVERY_LINK = {1};
+
     private static final List<Edit> ENTERED =
-            List.of(new Edit.Put(COMPLETE, EDITION), new Edit.Put(EVERY_LIST, new byte[0]));
+            List.of(new Edit.Put(COMPLETE, EDITION), new Edit.Put(EVERY_LIST, EVERY_LINK));
 
     private Footprints() {}
 
@@ -94,8 +102,10 @@ public final class Footprints {
         markUnsurveyed(ledger);
         if (ledger.rows().get(Footprint.unknownKey(tableId)) != null) {
             survey(tableId, ledger, warehouse);
-            Parallel.await(ledger.sync());
+        } else {
+            surveyAgain(tableId, ledger, warehouse);
         }
+        Parallel.await(ledger.sync());
     }
 
     /** Marks the tables that an earlier release left out, or read in part. */
@@ -103,10 +113,13 @@ public final class Footprints {
         Parallel.await(ledger.sync());
         if (!Arrays.equals(ledger.rows().get(COMPLETE), EDITION)) {
             enter(Uuids.allTables(ledger.rows()), ledger);
-        } else if (ledger.rows().get(EVERY_LIST) == null) {
+        } else if (!Arrays.equals(ledger.rows().get(EVERY_LIST), EVERY_LINK)) {
+            boolean lacksLists = ledger.rows().get(EVERY_LIST) == null;
             enter(
                     Uuids.allTables(ledger.rows()).stream()
-                            .filter(id -> Footprint.hasAdopted(ledger.rows(), id))
+                            .filter(id -> (lacksLists && Footprint.hasAdopted(ledger.rows(), id))
+                                    || Footprint.directories(ledger.rows(), id).stream()
+                                            .anyMatch(it -> it.startsWith("/")))
                             .toList(),
                     ledger);
         }
@@ -114,18 +127,57 @@ public final class Footprints {
 
     private static void survey(long tableId, Ledger ledger, Warehouse warehouse) {
         Overlay rows = new Overlay(ledger.rows(), List.of());
-        TableState table = TableState.read(ledger, tableId, null);
-        if (table != null) {
-            FootprintScan survey = new FootprintScan(table, rows, warehouse);
-            survey.readHistory();
-            Parallel.await(ledger.sync());
-            survey.readHeadsOf(requireNonNullElse(TableState.read(ledger, tableId, null), table));
+        Unreadable obstacle = scan(tableId, rows, ledger, warehouse);
+        if (obstacle != null) {
+            Footprint.addUnreadable(rows, obstacle);
         }
-        // The mark goes last. Once another node has removed it, or erased the table, nothing more is entered.
-        byte[] mark = Footprint.unknownKey(tableId);
-        rows.delete(mark);
+        rows.delete(Footprint.unknownKey(tableId));
+        write(rows, new Condition.StartsWith(Footprint.unknownKey(tableId), new byte[0]), ledger);
+    }
+
+    /**
+     * Takes back the note that a table is {@link Unreadable}, if storage shows its files by now or their snapshots have expired. In
+     * that case it first waits for the readers, backups and restore points that may still have those snapshots.
+     */
+    public static void surveyAgain(long tableId, Ledger ledger, Warehouse warehouse) {
+        byte[] mark = Footprint.unreadableKey(tableId);
+        byte[] row = ledger.rows().get(mark);
+        TableState table = row == null ? null : TableState.read(ledger, tableId, null);
+        if (row == null || table == null || Encryption.isOn(table.definition())) {
+            return;
+        }
+        Unreadable noted = Unreadable.read(row);
+        Overlay rows = new Overlay(ledger.rows(), List.of());
+        if (noted.expiredByMillis() == 0) {
+            Unreadable obstacle = scan(tableId, rows, ledger, warehouse);
+            TableState later = requireNonNullElse(TableState.read(ledger, tableId, null), table);
+            if (obstacle == null && noted.snapshotsRemoved() == FootprintScan.snapshotsRemovedFrom(later)) {
+                rows.delete(mark);
+            } else if (!noted.equals(obstacle)) {
+                Footprint.addUnreadable(rows, requireNonNullElse(obstacle, noted.expiredBy(ledger.now())));
+            }
+        } else if (noted.expiredByMillis() < BackupHolds.horizon(ledger) - Grace.USUAL.millis()) {
+            rows.delete(mark);
+        }
+        write(rows, new Condition.StartsWith(mark, row), ledger);
+    }
+
+    private static @Nullable Unreadable scan(long tableId, Overlay rows, Ledger ledger, Warehouse warehouse) {
+        TableState table = TableState.read(ledger, tableId, null);
+        if (table == null) {
+            return null;
+        }
+        FootprintScan scan = new FootprintScan(table, rows, warehouse);
+        scan.readHistory();
+        Parallel.await(ledger.sync());
+        scan.readHeadsOf(requireNonNullElse(TableState.read(ledger, tableId, null), table));
+        return scan.obstacle();
+    }
+
+    /** The edit of the mark must be the last. Once another node has changed it, or erased the table, nothing more is entered. */
+    private static void write(Overlay rows, Condition isMarked, Ledger ledger) {
         for (List<Edit> edits : Iterables.partition(rows.edits().all(), ROWS_PER_COMMAND)) {
-            Command command = new Command(null, List.of(new Condition.StartsWith(mark, new byte[0])), edits);
+            Command command = new Command(null, List.of(isMarked), edits);
             if (!(Parallel.await(ledger.propose(command)) instanceof Verdict.Applied)) {
                 return;
             }

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,9 @@ public final class Inherited {
 
     /** Whether tables take this property from above. */
     static boolean applies(String property) {
-        return property.startsWith("waybill.") || property.startsWith("history.expire.");
+        return property.startsWith("waybill.")
+                || property.startsWith("history.expire.")
+                || property.equals(TableProperties.GC_ENABLED);
     }
 
     public @Nullable String get(String property) {

@@ -1,5 +1,7 @@
 package io.waybill.catalog.names;
 
+import static org.apache.iceberg.TableProperties.GC_ENABLED;
+
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Retention;
@@ -9,7 +11,6 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Grace;
 import java.util.Map;
 import java.util.function.Function;
-import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,10 @@ public record Managed(Rows rows, Inherited inherited) {
         return new Managed(rows, Inherited.from(rows, namespace));
     }
 
-    /** Whether the collector deletes a table's files. This alone also decides that clients must not. */
+    /**
+     * Whether a table's files are the collector's to delete, so that clients must not. An inherited {@code gc.enabled=false}
+     * leaves that so, since engines do not see it and would delete in the collector's stead.
+     */
     public boolean collects(Definition table) {
         return collects(table.metadata().properties());
     }
@@ -46,12 +50,28 @@ public record Managed(Rows rows, Inherited inherited) {
 
     private boolean collects(Map<String, String> own) {
         return isOn(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
-                && PropertyUtil.propertyAsBoolean(own, TableProperties.GC_ENABLED, true);
+                && PropertyUtil.propertyAsBoolean(own, GC_ENABLED, true);
     }
 
     /** Null unless the collector deletes the table's files. */
     public @Nullable Grace grace(Definition table) {
-        return collects(table) ? Grace.of(inherited.get(table, Grace.PROPERTY)) : null;
+        return collects(table) && allowsGc(table) ? Grace.of(inherited.get(table, Grace.PROPERTY)) : null;
+    }
+
+    /** Whether a table that is not at hand has a {@link #grace}. */
+    public boolean hasGrace(long tableId) {
+        Definition.Placement table = Definition.placement(rows, tableId);
+        return table != null && collects(table.properties()) && allowsGc(table.properties());
+    }
+
+    /** What the nearest {@code gc.enabled} says. Expiry, the collector and purges all ask here. */
+    public boolean allowsGc(Definition table) {
+        return allowsGc(table.metadata().properties());
+    }
+
+    boolean allowsGc(Map<String, String> own) {
+        String nearest = own.containsKey(GC_ENABLED) ? own.get(GC_ENABLED) : inherited.get(GC_ENABLED);
+        return nearest == null || Boolean.parseBoolean(nearest);
     }
 
     /**
@@ -69,6 +89,12 @@ public record Managed(Rows rows, Inherited inherited) {
     /** A managed table keeps a retention unless that is switched off by name. Null if nothing is to expire. */
     public @Nullable Retention retention(Definition table) {
         return retentionBy(property -> inherited.get(table, property));
+    }
+
+    /** Whether a table asks for a retention itself, which a pause from above or the cluster's format may only put off. */
+    public static boolean asksForRetention(Definition table) {
+        Map<String, String> own = table.metadata().properties();
+        return Retention.of(own::get, Boolean.parseBoolean(own.get(PROPERTY))) != null;
     }
 
     /** Whether a table that sets nothing itself has a retention. */

@@ -156,7 +156,8 @@ public final class Namespaces {
     private static void requireValid(Namespace namespace, Map<String, String> properties) {
         Map<String, String> forTables = Maps.filterKeys(properties, Inherited::applies);
         if (namespace.isEmpty() && forTables.size() < properties.size()) {
-            throw Refusal.badRequest("The catalog takes only properties that begin with waybill. or history.expire.");
+            throw Refusal.badRequest(
+                    "The catalog takes only gc.enabled and properties that begin with waybill. or history.expire.");
         }
         PropertyRules.check(Map.of(), forTables);
     }

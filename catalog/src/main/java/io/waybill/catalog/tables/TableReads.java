@@ -42,6 +42,7 @@ import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Uncollected;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Locale;
@@ -281,9 +282,11 @@ public final class TableReads {
     }
 
     private boolean namesMissingLists(byte[] file, TableState now) {
-        return now.head().snapshotsAdded() > now.list(ListKind.SNAPSHOTS).size()
+        // The collector deletes replaced statistics though no snapshot has expired.
+        return (now.head().snapshotsAdded() > now.list(ListKind.SNAPSHOTS).size()
+                        || ledger.rows().get(Uncollected.flagKey(now.id())) != null)
                 && ExpiredLists.areNamedBy(
-                        file, new Lineage(now.id(), new Overlay(ledger.rows(), List.of()))::retains, warehouse);
+                        file, now, new Lineage(now.id(), new Overlay(ledger.rows(), List.of()))::retains, warehouse);
     }
 
     /** A compressed file is passed on as it is, since its text is several times its size. */

@@ -10,10 +10,16 @@ import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.CollectorRows.Enrolment;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.state.CheckRow;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.MetadataJson;
+import io.waybill.tables.state.Unreadable;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import org.apache.iceberg.util.JsonUtil;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers a request for a dry run of the {@link Collector}: what it would delete from a table now, or what stops it. */
 public final class CollectionReport {
@@ -21,12 +27,16 @@ public final class CollectionReport {
     /** Each reads all of a table's history, and holds a look's memory. */
     private static final int AT_ONCE = 2;
 
+    private static final Logger LOG = LoggerFactory.getLogger(CollectionReport.class);
+
     private final Ledger ledger;
     private final Pipeline pipeline;
     private final Collector collector;
+    private final Deleter deleter;
     private final Semaphore room = new Semaphore(AT_ONCE);
 
-    CollectionReport(Ledger ledger, Pipeline pipeline, Collector collector) {
+    CollectionReport(Ledger ledger, Pipeline pipeline, Collector collector, Deleter deleter) {
+        this.deleter = deleter;
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.collector = collector;
@@ -55,10 +65,30 @@ public final class CollectionReport {
             addFiles(report, subject, request.flag("orphans"));
         } catch (Refusal unreadable) {
             report.put("obstacle", "A snapshot that must be kept cannot be read. " + unreadable.reason());
+        } catch (StorageException e) {
+            if (!e.wasRefused()) {
+                throw e;
+            }
+            report.put("obstacle", "A snapshot that must be kept cannot be read. " + e.getMessage());
         } finally {
             room.release();
         }
         return Reply.json(report);
+    }
+
+    /** The caller may have no grant on the other table, so only the log says which it is. */
+    private String blameUnreadable(Collector.Subject subject) {
+        Unreadable other =
+                deleter.findUnreadable(it -> it.tableId() != subject.table().id());
+        Definition.Placement table = other == null ? null : Definition.placement(ledger.rows(), other.tableId());
+        if (other != null && table != null) {
+            LOG.warn(
+                    "Deletions wait, since the catalog cannot read all of the table at {}. {}",
+                    MetadataJson.quote(table.location()),
+                    other.file());
+        }
+        return "The catalog cannot read another table, which may name these files. This node's log names it. If none does, set "
+                + Collector.BESIDE_UNREADABLE + "=true";
     }
 
     private void addFiles(ObjectNode report, Collector.Subject subject, boolean withOrphans) {
@@ -67,8 +97,7 @@ public final class CollectionReport {
             report.put(
                     "obstacle",
                     CheckRow.isChecked(ledger, subject.table().id())
-                            ? "The catalog cannot read another table, which may name these files. If none does, set "
-                                    + Collector.BESIDE_UNREADABLE + "=true"
+                            ? blameUnreadable(subject)
                             : "The table has come back, and its files have yet to be found");
             return;
         }

@@ -123,7 +123,7 @@ public final class Collector {
                 .filter(table -> ledger.rows().get(Uncollected.flagKey(table.tableId())) != null
                         || (enrols
                                 && Managed.in(table.name().namespace(), ledger.rows())
-                                        .collects(table.tableId())))
+                                        .hasGrace(table.tableId())))
                 .toList();
     }
 
@@ -209,6 +209,11 @@ public final class Collector {
         do {
             look = new Look(subject.rows, whileOwned, dueThrough, Look.MAX_FILES);
         } while (look.carryOut(() -> directories(subject.named)) && !look.isWhole() && ledger.now() < deadline);
+        if (look.metRefusal()) {
+            resting.put(
+                    subject.table.id(),
+                    ledger.now() + Math.min(longestWait(subject), Deleter.PAUSE_AFTER_REFUSAL.toMillis()));
+        }
     }
 
     /** Lists about so many of the files that a look would delete now, worthwhile or not. Null if the table would get none. */

@@ -1,5 +1,6 @@
 package io.waybill.catalog.upkeep;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Departures;
@@ -28,10 +29,10 @@ import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Garbage;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
-import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Unreadable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -63,7 +65,14 @@ import org.slf4j.LoggerFactory;
  * that gains a file is either seen there, or has its commit refused.
  */
 final class Deleter {
+    /** How long a file that storage has refused is left alone. */
+    static final Duration PAUSE_AFTER_REFUSAL = Duration.ofMinutes(30);
+
     private static final Duration SURVEY_PER_SWEEP = Duration.ofSeconds(15);
+    private static final Duration LEAST_SURVEY_PAUSE = Duration.ofMinutes(1);
+    /** Unreadable tables are read again for no more than a hundredth of the time. */
+    private static final int PAUSE_PER_SURVEY = 100;
+
     private static final Logger LOG = LoggerFactory.getLogger(Deleter.class);
 
     private final Ledger ledger;
@@ -72,7 +81,11 @@ final class Deleter {
     private final Disposal disposal;
     private final DeletionLocks locks;
     private final Departures departures;
+    /** By table whose purge storage has refused in part, the ledger's time of the next try. */
+    private final Map<Long, Long> refusedPurges = new ConcurrentHashMap<>();
+
     private long nextLock;
+    private long nextSurveyMillis;
 
     Deleter(Ledger ledger, Pipeline pipeline, Warehouse warehouse, PacedStorage storage) {
         this.ledger = ledger;
@@ -86,6 +99,34 @@ final class Deleter {
     /** Learns where every table has files, which must come before any deletion. Returns whether it is done. */
     boolean prepare() {
         return Footprints.survey(ledger, warehouse, SURVEY_PER_SWEEP);
+    }
+
+    /** Learns now and then which unreadable tables have ceased to be. */
+    void surveyUnreadableTables() {
+        long start = ledger.now();
+        if (start < nextSurveyMillis) {
+            return;
+        }
+        List<Unreadable> tables = new ArrayList<>();
+        Footprint.searchUnreadable(ledger.rows(), tables::add);
+        try {
+            tables.forEach(table -> Footprints.surveyAgain(table.tableId(), ledger, warehouse));
+        } finally {
+            nextSurveyMillis = start + LEAST_SURVEY_PAUSE.toMillis() + PAUSE_PER_SURVEY * (ledger.now() - start);
+        }
+    }
+
+    /** The first such table. What storage refuses of one that is being purged matters to no other. */
+    @Nullable
+    Unreadable findUnreadable(Predicate<Unreadable> wanted) {
+        List<Unreadable> found = new ArrayList<>();
+        Footprint.searchUnreadable(ledger.rows(), table -> {
+            if (wanted.test(table) && !(table.isRefused() && Dropped.isBeingPurged(ledger.rows(), table.tableId()))) {
+                found.add(table);
+            }
+            return found.isEmpty();
+        });
+        return Iterables.getFirst(found, null);
     }
 
     void forgetOldLocks() {
@@ -115,11 +156,19 @@ final class Deleter {
                 || isCopyWithGarbage(tableId)) {
             return;
         }
-        boolean gone = dropped.purge() && purge(dropped, table);
+        refusedPurges.values().removeIf(until -> until <= ledger.now());
+        if (refusedPurges.containsKey(tableId)) {
+            return;
+        }
+        Purge.Result purged = dropped.purge() ? purge(dropped, table) : Purge.Result.SPARED_SOME;
+        if (purged == Purge.Result.REFUSED) {
+            refusedPurges.put(tableId, ledger.now() + PAUSE_AFTER_REFUSAL.toMillis());
+            return;
+        }
         if (Dropped.hasDeparted(ledger.rows(), tableId) && mayShareFiles(table)) {
             transaction.edit(Footprint.departure(ledger.rows(), tableId));
         }
-        if (!gone) {
+        if (purged != Purge.Result.ALL_GONE) {
             Stream.concat(
                             table.definition().territory().directories().stream(),
                             Footprint.directories(ledger.rows(), tableId).stream())
@@ -157,8 +206,12 @@ final class Deleter {
         Disposal.Recheck recheck = () -> Footprint.unknown(ledger.rows(), 0).isEmpty()
                 ? file -> isUnshared(Objects.requireNonNull(byLocation.get(file)))
                 : null;
-        if (!files.isEmpty() && disposal.delete(List.of(List.copyOf(byLocation.keySet())), recheck)) {
-            List<Edit> done = Lists.transform(files, file -> new Edit.Delete(file.key()));
+        List<String> denied = new ArrayList<>();
+        if (!files.isEmpty() && disposal.delete(List.of(List.copyOf(byLocation.keySet())), recheck, denied::addAll)) {
+            List<Edit> done = new ArrayList<>(Lists.transform(files, file -> new Edit.Delete(file.key())));
+            long later = ledger.now() + PAUSE_AFTER_REFUSAL.toMillis();
+            denied.forEach(file ->
+                    done.add(Objects.requireNonNull(byLocation.get(file)).dueAt(later)));
             Parallel.await(ledger.propose(new Command(null, List.of(), done)));
         }
     }
@@ -217,16 +270,23 @@ final class Deleter {
         return found.get();
     }
 
-    /** Returns whether all of the table's files are gone. */
-    private boolean purge(Dropped dropped, TableState table) {
+    private Purge.Result purge(Dropped dropped, TableState table) {
         List<String> own = table.definition().territory().directories();
         boolean sparesAll = dropped.wasPostponed(ledger.rows())
                 || mayHaveLeftBeforeRestore(
                         table.id(), table.definition().metadata().uuid(), own);
+        // A purge spares files for good beside an unreadable table, so it waits while there is hope for each of them.
+        if (findUnreadable(other -> other.tableId() != table.id()) != null
+                && findUnreadable(other -> other.tableId() != table.id() && other.isLasting()) == null) {
+            return Purge.Result.REFUSED;
+        }
         Supplier<List<String>> unshared =
                 () -> sparesAll ? List.of() : Objects.requireNonNullElse(unsharedDirectories(table, false), List.of());
-        if (new Purge(disposal, unshared).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()))) {
-            return true;
+        boolean ownsData = dropped.allowsGc(ledger.rows(), table.definition());
+        Purge.Result result =
+                new Purge(disposal, unshared, ownsData).run(table, MetadataFiles.unlogged(ledger.rows(), table.id()));
+        if (result != Purge.Result.SPARED_SOME) {
+            return result;
         }
         List<String> spared = new ArrayList<>(own);
         spared.removeAll(unshared.get());
@@ -234,7 +294,7 @@ final class Deleter {
                 "The purge of {} has left files. It spared these directories, which another table may share: {}",
                 MetadataJson.quote(table.definition().metadata().location()),
                 spared.stream().map(MetadataJson::quote).toList());
-        return false;
+        return result;
     }
 
     /**
@@ -247,8 +307,9 @@ final class Deleter {
         if (unshared == null) {
             return null;
         }
+        byte[] unreadable = ledger.rows().get(Footprint.unreadableKey(table.id()));
         boolean sparesAll = unshared.isEmpty()
-                || Footprint.mayBeAnywhere(new Overlay(ledger.rows(), List.of()), table.id())
+                || (unreadable != null && Unreadable.read(unreadable).isLasting())
                 || mayHaveLeftBeforeRestore(
                         table.id(), table.definition().metadata().uuid(), unshared);
         return sparesAll ? List.of() : unshared;
@@ -263,7 +324,7 @@ final class Deleter {
         if (hasCopy(table)) {
             return List.of();
         }
-        if (!besideUnreadable && Footprint.anotherIsUnreadable(ledger.rows(), table.id())) {
+        if (!besideUnreadable && findUnreadable(other -> other.tableId() != table.id()) != null) {
             return null;
         }
         return table.definition().territory().directories().stream()

@@ -76,10 +76,12 @@ public final class Expirer {
         Managed managed =
                 new Managed(ledger.rows(), Inherited.fixed(basis, changed.name().namespace()));
         TableState table = pipeline.committed(tableId);
-        if (table == null
-                || table.list(ListKind.SNAPSHOTS).size() <= 1
-                || managed.retention(table.definition()) == null) {
+        if (table == null || table.list(ListKind.SNAPSHOTS).size() <= 1) {
             return false;
+        }
+        if (managed.retention(table.definition()) == null) {
+            // Nothing else would bring such a table back once its pause has ended.
+            return Managed.asksForRetention(table.definition());
         }
         if (managed.retentionWaits(pipeline.preview(tableId))) {
             if (waiting.asMap().put(tableId, changed) == null) {
@@ -97,7 +99,8 @@ public final class Expirer {
         Expiry expiry;
         do {
             TableState committed = Objects.requireNonNullElse(pipeline.committed(tableId), table);
-            expiry = new Expiry(pipeline.preview(tableId), committed, ledger.rows(), retention, managed::grace);
+            expiry = new Expiry(
+                    pipeline.preview(tableId), committed, ledger.rows(), retention, managed::grace, managed::allowsGc);
         } while (expiry.isDue() && carryOut(expiry, changed, basis, deadline) && expiry.hasMore());
         return true;
     }

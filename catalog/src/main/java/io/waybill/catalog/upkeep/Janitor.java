@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
+import io.waybill.catalog.Settings;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
@@ -87,17 +88,18 @@ public final class Janitor {
             Warehouse warehouse,
             TableChecks checks,
             Platform platform,
-            int requestsPerSecond) {
+            Settings settings) {
         this.platform = platform;
         this.ledger = ledger;
         this.pipeline = pipeline;
         this.warehouse = warehouse;
         this.expirer = new Expirer(ledger, pipeline);
         this.checks = checks;
-        this.storage = new PacedStorage(warehouse, new RequestBudget(platform, requestsPerSecond)::spend);
+        this.storage = new PacedStorage(
+                warehouse, new RequestBudget(platform, settings.collectorRequests())::spend, settings.hidesRetries());
         this.deleter = new Deleter(ledger, pipeline, warehouse, storage);
         this.collector = new Collector(ledger, pipeline, storage, deleter);
-        this.report = new CollectionReport(ledger, pipeline, collector);
+        this.report = new CollectionReport(ledger, pipeline, collector, deleter);
     }
 
     /** What this node has done since it started, and what its tables are waiting for. */
@@ -214,6 +216,7 @@ public final class Janitor {
             ledger.noteHolds(BackupHolds.all(ledger.rows()));
             // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
             var _ = deleter.prepare();
+            attempt(deleter::surveyUnreadableTables);
         }
         if (ledger.now() < nextGarbageMillis) {
             return;

@@ -61,10 +61,10 @@ final class SoundRequests {
             {"action": "remove-schemas", "schema-ids": [5]}, {"action": "remove-partition-specs", "spec-ids": [5]}""",
             """
             {"action": "set-statistics", "statistics": {"snapshot-id": $HEAD, "statistics-path": "$PATH",
-              "file-size-in-bytes": 9, "file-footer-size-in-bytes": 1, "blob-metadata": [
+              "file-size-in-bytes": 1, "file-footer-size-in-bytes": 1, "blob-metadata": [
                 {"type": "apache-datasketches-theta-v1", "snapshot-id": $HEAD, "sequence-number": 1, "fields": [1], "properties": {"ndv": "1"}}]}},
             {"action": "set-partition-statistics",
-             "partition-statistics": {"snapshot-id": $HEAD, "statistics-path": "$PATH", "file-size-in-bytes": 9}}""");
+             "partition-statistics": {"snapshot-id": $HEAD, "statistics-path": "$PATH", "file-size-in-bytes": 1}}""");
 
     /** @param path after {@code /v1/} */
     record Post(String path, String body) {}

@@ -23,7 +23,7 @@ final class Answers {
                 || (response.status() == 400 && codeOf(response).endsWith("ThrottlingException"));
     }
 
-    private static String codeOf(Response response) {
+    static String codeOf(Response response) {
         Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
         return error.find() ? error.group(1) : "";
     }
@@ -37,7 +37,7 @@ final class Answers {
         if (response.status() / 100 != 2) {
             return false;
         } else if (request.method().equals(HttpMethod.DELETE)) {
-            return response.body().length == 0;
+            return response.confirmsDeletion() && response.body().length == 0;
         } else if (request.method().equals(HttpMethod.POST)) {
             return DeleteObjects.isResult(response);
         } else if (request.method().equals(HttpMethod.PUT)) {

@@ -54,6 +54,7 @@ final class Connections implements AutoCloseable {
             boolean isStorages,
             boolean isWebPage,
             boolean describesEmptyFile,
+            boolean confirmsDeletion,
             byte[] body) {
         Response(HttpResponse http, long length, byte[] body) {
             this(
@@ -65,6 +66,8 @@ final class Connections implements AutoCloseable {
                     StorageReplies.isStorages(http.headers().names(), http.headers()::get),
                     StorageReplies.isWebPage(http.headers()::get),
                     StorageReplies.describesEmptyFile(http.headers()::get),
+                    StorageReplies.confirmsDeletion(
+                            http.status().code(), http.headers().names(), http.headers()::get),
                     body);
         }
     }

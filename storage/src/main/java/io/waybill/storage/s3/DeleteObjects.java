@@ -29,7 +29,7 @@ final class DeleteObjects {
     }
 
     static boolean isResult(Response response) {
-        return new String(response.body(), UTF_8).contains("<DeleteResult");
+        return StorageReplies.isResult("DeleteResult", response.body());
     }
 
     /** A quiet request's result lists only the files that failed. */

@@ -5,26 +5,24 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.netty.handler.codec.http.HttpMethod;
+import io.waybill.storage.BulkDeletion;
 import io.waybill.storage.WholeFileIO;
 import io.waybill.storage.s3.Connections.Response;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.FileInfo;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Files in S3, most operations a single request. {@link S3Settings} has its properties. */
 public final class LeanS3FileIO extends WholeFileIO {
     private static final long serialVersionUID = 1;
-    private static final Logger LOG = LoggerFactory.getLogger(LeanS3FileIO.class);
     private static final List<byte[]> NO_BODY = List.of();
 
     private transient volatile @Nullable S3Client client;
@@ -90,11 +88,16 @@ public final class LeanS3FileIO extends WholeFileIO {
 
     @Override
     protected OptionalLong sizeOf(String location) throws IOException {
-        Response response = call(HttpMethod.HEAD, location, NO_BODY);
-        if (response.status() != 404 && response.length() >= 0) {
-            return OptionalLong.of(response.length());
+        try {
+            Response response = call(HttpMethod.HEAD, location, NO_BODY);
+            if (response.status() != 404 && response.length() >= 0) {
+                return OptionalLong.of(response.length());
+            }
+        } catch (AccessDeniedException _) {
+            // A wrong key gives 403 too.
         }
-        // A missing bucket, or a gateway without its storage, gives 404 too. Only a GET says what is missing.
+        // A missing bucket, or a gateway without its storage, gives 404 too. Only a GET says what is missing or
+        // refused.
         Part start = read(location, 0, 1);
         return start == null ? OptionalLong.empty() : OptionalLong.of(start.fileLength());
     }
@@ -121,34 +124,25 @@ public final class LeanS3FileIO extends WholeFileIO {
         if (!deletes) {
             return;
         }
-        int failures = 0;
+        BulkDeletion outcome = new BulkDeletion();
         for (List<String> some : Iterables.partition(locations, DeleteObjects.MAX_FILES)) {
-            failures += some.stream()
+            some.stream()
                     .map(S3Location::ofFile)
                     .collect(Collectors.groupingBy(
                             file -> List.of(file.bucket(), client().shardOf(file), DeleteObjects.canName(file))))
                     .values()
-                    .stream()
-                    .mapToInt(this::deleteBatch)
-                    .sum();
+                    .forEach(files -> deleteBatch(files, outcome));
         }
-        if (failures > 0) {
-            throw new BulkDeletionFailureException(failures);
-        }
+        outcome.requireDone();
     }
 
-    /** Returns how many of the files may be left. */
-    private int deleteBatch(List<S3Location> files) {
+    private void deleteBatch(List<S3Location> files, BulkDeletion outcome) {
         try {
             if (files.size() == 1 || !DeleteObjects.canName(files.getFirst()) || !client().deleteAll(files)) {
-                super.deleteFiles(Lists.transform(files, S3Location::toString));
+                deleteEach(Lists.transform(files, S3Location::toString), outcome);
             }
-            return 0;
-        } catch (BulkDeletionFailureException e) {
-            return e.numberFailedObjects();
         } catch (IOException e) {
-            LOG.warn("Cannot delete {} files: {}", files.size(), e.getMessage());
-            return files.size();
+            outcome.fail(files.size(), failure("delete", files.size() + " files", e));
         }
     }
 

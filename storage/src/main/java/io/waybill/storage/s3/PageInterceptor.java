@@ -1,12 +1,18 @@
 package io.waybill.storage.s3;
 
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.NonRetryableException;
-import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.core.exception.SdkServiceException;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.interceptor.Context;
 import software.amazon.awssdk.core.interceptor.ExecutionAttribute;
 import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
@@ -20,9 +26,14 @@ import software.amazon.awssdk.http.SdkHttpResponse;
  * in the server's jar.
  */
 public final class PageInterceptor implements ExecutionInterceptor {
-    private static final Set<String> READS = Set.of("GetObject", "HeadObject");
-    private static final Set<String> WRITES = Set.of("PutObject", "UploadPart");
     private static final Set<String> DELETIONS = Set.of("DeleteObject", "DeleteObjects");
+    /** By operation, the element that its reply must have. The SDK takes any other body for an empty result. */
+    private static final Map<String, String> RESULTS = Map.of(
+            "CreateMultipartUpload", "UploadId",
+            "CompleteMultipartUpload", "CompleteMultipartUpload",
+            "DeleteObjects", "DeleteResult",
+            "ListObjectsV2", "ListBucketResult");
+
     private static final ExecutionAttribute<Boolean> ON_ITS_WAY = new ExecutionAttribute<>("WaybillOnItsWay");
     private static final ExecutionAttribute<Boolean> ALL_DENIED = new ExecutionAttribute<>("WaybillAllDenied");
 
@@ -48,33 +59,71 @@ public final class PageInterceptor implements ExecutionInterceptor {
                 "DeleteObject".equals(operation)
                         && StorageReplies.isDenial(reply.statusCode())
                         && !Boolean.FALSE.equals(attributes.getAttribute(ALL_DENIED)));
-        boolean reads = READS.contains(operation);
-        if (!reply.isSuccessful() || !(reads || WRITES.contains(operation))) {
-            return;
+        if (reply.isSuccessful() && !hasStoragesHeaders(operation, context)) {
+            throw pageInsteadOf(operation);
         }
+    }
+
+    private static boolean hasStoragesHeaders(String operation, Context.AfterTransmission context) {
+        SdkHttpResponse reply = context.httpResponse();
+        Set<String> names = reply.headers().keySet();
         Function<String, @Nullable String> header =
                 name -> reply.firstMatchingHeader(name).orElse(null);
-        if (!StorageReplies.isStorages(reply.headers().keySet(), header)
-                || (reads
-                        ? StorageReplies.isWebPage(header)
-                        : hasContent(context) && StorageReplies.describesEmptyFile(header))) {
-            throw SdkClientException.create("The reply to " + operation + " is not storage's, but a gateway's page");
+        return switch (operation) {
+            case "GetObject", "HeadObject" ->
+                StorageReplies.isStorages(names, header) && !StorageReplies.isWebPage(header);
+            case "PutObject", "UploadPart" ->
+                StorageReplies.isStorages(names, header)
+                        && !(hasContent(context) && StorageReplies.describesEmptyFile(header));
+            case "DeleteObject" -> StorageReplies.confirmsDeletion(reply.statusCode(), names, header);
+            default -> true;
+        };
+    }
+
+    @Override
+    public Optional<InputStream> modifyHttpResponseContent(
+            Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+        String operation = attributes.getAttribute(SdkExecutionAttribute.OPERATION_NAME);
+        String element = RESULTS.get(operation);
+        if (element == null || !context.httpResponse().isSuccessful()) {
+            return context.responseBody();
         }
+        try (InputStream in = context.responseBody().orElseGet(InputStream::nullInputStream)) {
+            byte[] body = in.readAllBytes();
+            if (!StorageReplies.isResult(element, body)) {
+                throw pageInsteadOf(operation);
+            }
+            return Optional.of(new ByteArrayInputStream(body));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** It may pass, and so may an error that S3 itself sends with 200 to the end of an upload. */
+    private static RetryableException pageInsteadOf(String operation) {
+        return RetryableException.create(
+                "The reply to " + operation + " is not storage's result, but an error or a gateway's page");
     }
 
     private static boolean hasContent(Context.AfterTransmission upload) {
         return upload.requestBody().flatMap(RequestBody::optionalContentLength).orElse(0L) > 0;
     }
 
-    /** A deletion of which every try was refused gets the cause that {@link S3Client} gives it. */
+    /** A request that storage has denied gets the cause that {@link S3Client} gives it. */
     @Override
     public Throwable modifyException(Context.FailedExecution context, ExecutionAttributes attributes) {
-        return Boolean.TRUE.equals(attributes.getAttribute(ALL_DENIED))
-                        && Boolean.FALSE.equals(attributes.getAttribute(ON_ITS_WAY))
-                        && context.exception() instanceof SdkServiceException failure
+        return context.exception() instanceof AwsServiceException failure && isDenied(failure, attributes)
                 ? failure.toBuilder()
-                        .cause(new AccessDeniedException("Every try was refused"))
+                        .cause(new AccessDeniedException("Storage has denied it"))
                         .build()
                 : context.exception();
+    }
+
+    private static boolean isDenied(AwsServiceException failure, ExecutionAttributes attributes) {
+        return "GetObject".equals(attributes.getAttribute(SdkExecutionAttribute.OPERATION_NAME))
+                ? StorageReplies.forbidsReading(
+                        failure.statusCode(), failure.awsErrorDetails().errorCode())
+                : Boolean.TRUE.equals(attributes.getAttribute(ALL_DENIED))
+                        && Boolean.FALSE.equals(attributes.getAttribute(ON_ITS_WAY));
     }
 }

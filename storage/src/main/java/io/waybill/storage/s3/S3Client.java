@@ -219,7 +219,7 @@ final class S3Client implements AutoCloseable {
 
     /**
      * A deletion that may yet reach storage is not sent again: its caller must know, or it could take a later file. One
-     * of which every try was refused fails with an {@link AccessDeniedException}.
+     * of which every try was refused fails with an {@link AccessDeniedException}, as does a read that is forbidden.
      */
     private Response persist(S3Request request, Sender first) throws IOException, InterruptedException {
         boolean isDeletion =
@@ -249,7 +249,13 @@ final class S3Client implements AutoCloseable {
             String message =
                     "%s answered %d %s".formatted(request.endpoint(), response.status(), Answers.detailOf(response));
             isDeniedDeletion &= StorageReplies.isDenial(response.status());
-            IOException failure = isDeniedDeletion ? new AccessDeniedException(message) : new IOException(message);
+            // The reply to a HEAD has no code, so whoever sent it asks again with a GET.
+            boolean isDeniedRead = request.method().equals(HttpMethod.HEAD)
+                    ? response.status() == 403
+                    : request.method().equals(HttpMethod.GET)
+                            && StorageReplies.forbidsReading(response.status(), Answers.codeOf(response));
+            IOException failure =
+                    isDeniedDeletion || isDeniedRead ? new AccessDeniedException(message) : new IOException(message);
             if ((isDeletion && !StorageReplies.isTurnedAway(response.status()))
                     || (!Answers.mayPass(response) && !correctClock(response, signedAt))) {
                 throw failure;

@@ -1,5 +1,7 @@
 package io.waybill.storage.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import java.util.Collection;
@@ -7,7 +9,10 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Tells storage's reply about a file from a gateway's static page, which can have a 200 and an ETag too. */
+/**
+ * The rules by which both S3 clients tell that a request is done or refused. A gateway's static page, which can have a 200 and
+ * an ETag too, is neither: its request's outcome is unknown.
+ */
 final class StorageReplies {
     /** A web server makes its ETags of a file's time and size. */
     private static final Pattern DIGEST = Pattern.compile("(W/)?\"?\\p{XDigit}{32}(-\\d+)?\"?");
@@ -50,6 +55,22 @@ final class StorageReplies {
     /** Whether a request was refused before any work on it, as one that is not implemented is. Another 5xx or a timeout, 408 or 499, may have come after some. */
     static boolean isDenial(int status) {
         return (status / 100 == 4 && status != 408 && status != 499) || status == 501;
+    }
+
+    /** Whether a policy keeps a file from being read. A wrong key, an expired token and a gateway's 403 have other codes. */
+    static boolean forbidsReading(int status, @Nullable String code) {
+        return status == 403 && "AccessDenied".equals(code);
+    }
+
+    /** Whether a success says that a file is gone. S3 answers 204, which no page has. */
+    static boolean confirmsDeletion(int status, Collection<String> names, Function<String, @Nullable String> header) {
+        return status == 204
+                || (Iterables.any(names, StorageReplies::isStoragesHeader) && header.apply("etag") == null);
+    }
+
+    /** Whether the body of a success is the result that S3 gives, which has an element of this name. */
+    static boolean isResult(String element, byte[] body) {
+        return new String(body, UTF_8).contains("<" + element);
     }
 
     /** A gateway may keep its pages in S3. No file of a table is HTML. */

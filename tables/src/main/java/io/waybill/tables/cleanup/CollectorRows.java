@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public record CollectorRows(Ledger ledger, long tableId) {
     private static final int ROWS_PER_COMMAND = 1000;
 
+    /** Begins a difference that has the hashes of its files' identities too. An earlier release takes it for one more hash. */
+    private static final long WITH_IDENTITIES = 0;
+
     /**
      * Says that a version had landed by a time. Expiries are dated so, after the fact, because a command can reach the log
      * hours after its node read the clock, and readers and backups have its snapshots until then.
@@ -104,6 +107,28 @@ public record CollectorRows(Ledger ledger, long tableId) {
         return ledger.rows().get(snapshot.key(tableId)) != null;
     }
 
+    /**
+     * Gives each file that storage would not delete a row of its own, since the manifests that led to it are gone.
+     *
+     * @param last the last row that their look took. Nothing is written once it has gone, as by a break in the enrolment
+     */
+    void keep(List<String> denied, Uncollected last) {
+        Condition isPending = new Condition.StartsWith(last.key(tableId), new byte[0]);
+        for (List<String> some : Lists.partition(denied, ROWS_PER_COMMAND)) {
+            List<Edit> edits = new ArrayList<>();
+            for (String file : some) {
+                // A new ordinal each time, since the row that the look took for this file is about to be deleted.
+                Uncollected row = new Uncollected(
+                        last.version(),
+                        DeletionLocks.hash(ledger.now() + " " + last.ordinal() + file) >>> 2,
+                        file,
+                        null);
+                edits.add(new Edit.Put(row.key(tableId), row.row()));
+            }
+            Parallel.await(ledger.propose(new Command(null, List.of(isPending), edits)));
+        }
+    }
+
     /** Deletes the rows of snapshots that have had their look, and the sightings that date no other. */
     void forget(List<Uncollected> collected) {
         write(collected.stream()
@@ -127,12 +152,21 @@ public record CollectorRows(Ledger ledger, long tableId) {
             return null;
         }
         Unpacker in = new Unpacker(row);
-        return in.number() == heir.serial() ? in.untilEnd(Unpacker::fixed) : null;
+        if (in.number() != heir.serial()) {
+            return null;
+        }
+        List<Long> hashes = in.untilEnd(Unpacker::fixed);
+        return hashes.isEmpty()
+                ? hashes
+                : hashes.getFirst() == WITH_IDENTITIES ? hashes.subList(1, hashes.size()) : null;
     }
 
     /** @param hashes all of the {@linkplain Differences#exact exact} difference */
     Edit remembering(Root snapshot, Root heir, Collection<Long> hashes) {
         Packer out = new Packer().number(heir.serial());
+        if (!hashes.isEmpty()) {
+            out.fixed(WITH_IDENTITIES);
+        }
         hashes.stream().sorted().forEach(out::fixed);
         return new Edit.Put(differenceKey(snapshot.serial()), out.pack());
     }

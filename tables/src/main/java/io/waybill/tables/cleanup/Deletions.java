@@ -27,27 +27,53 @@ final class Deletions {
     /** The files for which some request has had no answer, whatever became of later ones. */
     private final Set<String> unanswered = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> denied = ConcurrentHashMap.newKeySet();
+
     Deletions(Ledger ledger, PacedStorage storage, long startMillis) {
         this.ledger = ledger;
         this.storage = storage;
         this.startMillis = startMillis;
     }
 
-    /** In any order, with as few requests as storage allows. */
-    void deleteAll(List<String> files) {
+    /** In any order, with as few requests as storage allows. Returns the files that storage will not delete. */
+    List<String> deleteAll(List<String> files) {
         if (files.size() <= 2 || !storage.warehouse().deletesInBulk()) {
             storage.warehouse().parallel().forEach(files, this::delete);
-            return;
+        } else {
+            // Iceberg's bulk deletion does not say why it failed. One file goes alone, so that a denial of all puts
+            // none in doubt.
+            delete(files.getFirst());
+            for (List<String> some : Lists.partition(files.subList(1, files.size()), FILES_PER_REQUEST)) {
+                if (denied.contains(files.getFirst()) || !deleteInBulk(some)) {
+                    storage.warehouse().parallel().forEach(some, this::delete);
+                }
+            }
         }
-        // A bulk deletion does not say why it failed. One file goes alone, so that a denial puts no others in doubt.
-        delete(files.getFirst());
-        for (List<String> some : Lists.partition(files.subList(1, files.size()), FILES_PER_REQUEST)) {
-            storage.pace();
-            requireTimeToStart();
-            unanswered.addAll(some);
-            storage.warehouse().deleteInBulk(some);
-            some.forEach(unanswered::remove);
-            count(some);
+        return files.stream().filter(denied::contains).toList();
+    }
+
+    /** Returns whether all are gone. If not, only a request for each file shows which. */
+    private boolean deleteInBulk(List<String> files) {
+        storage.pace();
+        requireTimeToStart();
+        unanswered.addAll(files);
+        try {
+            storage.warehouse().deleteInBulk(files);
+        } catch (StorageException e) {
+            if (e.wasDenied()) {
+                files.forEach(this::noteAnswer);
+            }
+            return false;
+        }
+        files.forEach(this::noteAnswer);
+        count(files);
+        return true;
+    }
+
+    /** The answer that a foreign FileIO gives may be to its second try, while its first is still on the way. */
+    private void noteAnswer(String file) {
+        if (!storage.hidesRetries()) {
+            unanswered.remove(file);
         }
     }
 
@@ -82,16 +108,20 @@ final class Deletions {
             try {
                 storage.warehouse().delete(file);
                 if (isFirst) {
-                    unanswered.remove(file);
+                    noteAnswer(file);
                 }
                 count(List.of(file));
                 return;
             } catch (StorageException e) {
-                boolean isDenied = isFirst && e.wasDenied();
-                if (isDenied) {
-                    unanswered.remove(file);
+                if (e.wasDenied()) {
+                    if (isFirst) {
+                        noteAnswer(file);
+                    }
+                    denied.add(file);
+                    storage.warnOfRefusal(e);
+                    return;
                 }
-                if (isDenied || tries == TRIES_PER_FILE) {
+                if (tries == TRIES_PER_FILE) {
                     throw e;
                 }
             }

@@ -7,6 +7,7 @@ import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -43,6 +45,10 @@ public final class Differences {
     private final PacedStorage storage;
     private final Parallel parallel;
     private final boolean skipsUnreadable;
+    /** The lists and manifests that were skipped since storage refuses them, which may change. */
+    private final Set<String> refused = ConcurrentHashMap.newKeySet();
+
+    private final Set<Root> readInPart = ConcurrentHashMap.newKeySet();
     private int linksAtOnce = FIRST_LINKS;
 
     /** @param heir null if the snapshot stands for all that it reaches */
@@ -71,7 +77,7 @@ public final class Differences {
         return new Differences(storage, false);
     }
 
-    /** For files that may go. It takes a list or manifest that is missing or damaged for an empty one. */
+    /** For files that may go. It takes a list or manifest that is missing, damaged or refused for an empty one. */
     public static Differences ofWhatIsLeft(PacedStorage storage) {
         return new Differences(storage, true);
     }
@@ -133,6 +139,15 @@ public final class Differences {
                         visitor));
     }
 
+    Set<String> refused() {
+        return refused;
+    }
+
+    /** Whether storage has refused a file that this snapshot's difference needs. */
+    boolean wasRefused(Root snapshot) {
+        return refused.contains(snapshot.list()) || readInPart.contains(snapshot);
+    }
+
     List<Manifest> listOf(Root snapshot) {
         List<Manifest> list = new ArrayList<>();
         open(snapshot.list(), file -> {
@@ -160,6 +175,9 @@ public final class Differences {
                     visitor.visit(link, Level.CONTENT, file);
                 }
             });
+            if (refused.contains(manifest.path())) {
+                readInPart.add(link.snapshot);
+            }
         });
     }
 
@@ -180,6 +198,12 @@ public final class Differences {
             if (!skipsUnreadable) {
                 throw unreadable;
             }
+        } catch (StorageException e) {
+            if (!skipsUnreadable || !e.wasRefused()) {
+                throw e;
+            }
+            refused.add(location);
+            storage.warnOfRefusal(e);
         }
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +27,11 @@ public record Disposal(PacedStorage storage, DeletionLocks locks) {
     /**
      * Returns whether it got to the end.
      *
-     * @param stages no file goes before all those of the earlier stages have, so that those which name others can be last,
+     * @param stages no file goes before all those of the earlier stages have or are denied, so that those which name others can be last,
      *     and whoever follows an interrupted disposal still finds the rest
+     * @param denied is told of a stage's files that storage will not delete, before the next stage begins
      */
-    public boolean delete(List<List<String>> stages, Recheck recheck) {
+    public boolean delete(List<List<String>> stages, Recheck recheck, Consumer<List<String>> denied) {
         // A register may know a data file only by the list that leads to it, so every batch locks the lists' areas too.
         List<String> lists = stages.getLast();
         for (List<List<String>> batch : batches(stages)) {
@@ -37,8 +39,13 @@ public record Disposal(PacedStorage storage, DeletionLocks locks) {
             locks.during(batch.stream().flatMap(List::stream).toList(), lists, storage, deletions -> {
                 Predicate<String> mayGo = recheck.mayGo();
                 if (mayGo != null) {
-                    batch.forEach(stage ->
-                            deletions.deleteAll(stage.stream().filter(mayGo).toList()));
+                    for (List<String> stage : batch) {
+                        List<String> left =
+                                deletions.deleteAll(stage.stream().filter(mayGo).toList());
+                        if (!left.isEmpty()) {
+                            denied.accept(left);
+                        }
+                    }
                     done.set(true);
                 }
             });

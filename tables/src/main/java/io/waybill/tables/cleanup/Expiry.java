@@ -32,8 +32,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +56,7 @@ public final class Expiry implements Change {
     private final List<SinkCheckpoint> checkpoints;
     private final Function<Draft, @Nullable Retention> retention;
     private final Function<Definition, @Nullable Grace> grace;
+    private final Predicate<Definition> allowsGc;
     private final @Nullable ExpiredSnapshots due;
     private final boolean hasLapsedTags;
     private final List<Found> found;
@@ -73,7 +74,9 @@ public final class Expiry implements Change {
             TableState committed,
             Rows rows,
             Function<Draft, @Nullable Retention> retention,
-            Function<Definition, @Nullable Grace> grace) {
+            Function<Definition, @Nullable Grace> grace,
+            Predicate<Definition> allowsGc) {
+        this.allowsGc = allowsGc;
         this.grace = grace;
         this.retention = retention;
         this.checkpoints = SinkCheckpoint.all(rows, preview.tableId());
@@ -137,7 +140,7 @@ public final class Expiry implements Change {
         }
 
         // The collector finds data files through the lists and manifests, and deletes those itself.
-        if (!draft.isCollected() && draft.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true)) {
+        if (!draft.isCollected() && allowsGc.test(draft.definition())) {
             collectGarbage(draft, expired);
         }
         draft.removeSnapshots(expired.stream().map(Found::id).toList(), requireNonNull(mentions));

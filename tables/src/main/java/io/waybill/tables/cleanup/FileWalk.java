@@ -4,8 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.Differences.Level;
-import io.waybill.tables.files.Locations;
-import io.waybill.tables.files.Warehouse;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -26,6 +25,7 @@ final class FileWalk {
     private final BiConsumer<Level, String> visitor;
     private Set<String> lastManifests = Set.of();
     private boolean metUnreadableFile;
+    private boolean metRefusal;
 
     FileWalk(PacedStorage storage, BiConsumer<Level, String> visitor) {
         this.storage = storage;
@@ -57,6 +57,11 @@ final class FileWalk {
         return metUnreadableFile;
     }
 
+    /** Whether storage has refused to show a list or a manifest, which it may yet do. */
+    boolean metRefusal() {
+        return metRefusal;
+    }
+
     void visitList(String location) {
         List<Manifest> list = new ArrayList<>();
         read(location, file -> list.addAll(ManifestListReader.read(file)));
@@ -76,10 +81,13 @@ final class FileWalk {
         try {
             storage.read(location, reader);
         } catch (Refusal _) {
-            Warehouse warehouse = storage.warehouse();
-            boolean missing =
-                    warehouse.contains(location) && Locations.isStorable(location) && !warehouse.exists(location);
-            metUnreadableFile |= !missing;
+            metUnreadableFile |= !MissingFiles.isGone(location, storage.warehouse());
+        } catch (StorageException e) {
+            if (!e.wasRefused()) {
+                throw e;
+            }
+            metRefusal = true;
+            storage.warnOfRefusal(e);
         }
     }
 }

@@ -1,20 +1,28 @@
 package io.waybill.tables.cleanup;
 
+import com.google.common.base.Ascii;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.ListKind;
+import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.Unreadable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Enters in the {@link Footprint} index the files that a table gained while the catalog was not looking. */
 public final class FootprintScan {
+    private static final int LONGEST_NAME = 1200;
+
     private final TableState table;
     private final Overlay rows;
     private final Warehouse warehouse;
+    private @Nullable String unreadable;
+    private @Nullable String refused;
 
     public FootprintScan(TableState table, Overlay rows, Warehouse warehouse) {
         this.table = table;
@@ -30,7 +38,26 @@ public final class FootprintScan {
     /** A snapshot may have expired before it was read, and then its files are in those that followed it. */
     public void readHeadsOf(TableState later) {
         read(later.heads().stream());
-        FileWalk.looseFiles(later).forEach(file -> Footprint.addFile(rows, table.id(), table.definition(), file));
+        FileWalk.looseFiles(later)
+                .forEach(file -> Stream.of(file, warehouse.withoutLinks(file))
+                        .forEach(name -> Footprint.addFile(rows, table.id(), table.definition(), name)));
+    }
+
+    /** Null if it has read all. */
+    public @Nullable Unreadable obstacle() {
+        String file = unreadable != null ? unreadable : refused;
+        return file == null
+                ? null
+                : new Unreadable(
+                        table.id(),
+                        unreadable == null,
+                        snapshotsRemovedFrom(table),
+                        0,
+                        MetadataJson.quote(Ascii.truncate(file, LONGEST_NAME, "...")));
+    }
+
+    public static long snapshotsRemovedFrom(TableState table) {
+        return table.head().snapshotsAdded() - table.list(ListKind.SNAPSHOTS).size();
     }
 
     /** Enters a file that a list or a manifest names. */
@@ -43,10 +70,20 @@ public final class FootprintScan {
     }
 
     private void read(Stream<SnapshotInfo> snapshots) {
-        Stream<SnapshotInfo> adopted = snapshots.peek(it -> Footprint.adopt(rows, table.id(), it.manifestList()));
-        if (HistoryWalk.readAll(adopted, warehouse, (file, _) -> enter(file)).metUnreadable()) {
-            Footprint.addUnreadable(rows, table.id());
-        }
+        Stream<SnapshotInfo> adopted = snapshots.peek(it -> {
+            Footprint.adopt(rows, table.id(), it.manifestList());
+            Footprint.adopt(rows, table.id(), warehouse.withoutLinks(it.manifestList()));
+            if (it.keyId() != null) {
+                unreadable = it.manifestList();
+            }
+        });
+        HistoryWalk walk = HistoryWalk.readWhatIsShown(
+                adopted,
+                warehouse,
+                (file, _) ->
+                        Stream.of(file, warehouse.withoutLinks(file)).distinct().forEach(this::enter));
+        unreadable = walk.unreadable().orElse(unreadable);
+        refused = walk.refused().orElse(refused);
     }
 
     private synchronized void enter(String file) {

@@ -11,10 +11,12 @@ import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Shows a visitor every file that a table's lists and manifests name, so that their directories can be entered in the index. */
 public final class HistoryWalk {
@@ -27,7 +29,9 @@ public final class HistoryWalk {
     /** The manifests of the last few lists, most of which the next lists have too. */
     private Set<String> lately = Set.of();
 
-    private volatile boolean metUnreadable;
+    private volatile @Nullable String unreadable;
+    private volatile @Nullable String refused;
+    private boolean passesRefusals;
     private boolean failed;
 
     public interface Visitor {
@@ -63,6 +67,24 @@ public final class HistoryWalk {
         return walk;
     }
 
+    /** As {@link #readAll}, but it goes on past the files that storage refuses. */
+    static HistoryWalk readWhatIsShown(Stream<SnapshotInfo> snapshots, Warehouse warehouse, Visitor visitor) {
+        HistoryWalk walk = new HistoryWalk(warehouse, visitor, Long.MAX_VALUE);
+        walk.passesRefusals = true;
+        walk.run(snapshots);
+        return walk;
+    }
+
+    /** One of the files that storage has refused. */
+    Optional<String> refused() {
+        return Optional.ofNullable(refused);
+    }
+
+    /** One of the files for which it has {@link #metUnreadable}. */
+    Optional<String> unreadable() {
+        return Optional.ofNullable(unreadable);
+    }
+
     /** Whether there may be files that the visitor was not shown. */
     public boolean hasSkippedAny() {
         return failed || bytesLeft.get() < 0;
@@ -70,7 +92,7 @@ public final class HistoryWalk {
 
     /** Whether a file exists but cannot be read, as an encrypted one, or lies where the catalog does not look. */
     public boolean metUnreadable() {
-        return metUnreadable;
+        return unreadable != null;
     }
 
     private void run(Stream<SnapshotInfo> snapshots) {
@@ -111,8 +133,13 @@ public final class HistoryWalk {
             });
         } catch (Refusal _) {
             if (!MissingFiles.isGone(location, warehouse)) {
-                metUnreadable = true;
+                unreadable = location;
             }
+        } catch (StorageException e) {
+            if (!passesRefusals || !e.wasRefused()) {
+                throw e;
+            }
+            refused = location;
         }
     }
 }

@@ -7,10 +7,10 @@ import com.google.common.collect.PeekingIterator;
 import com.google.common.collect.SetMultimap;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Rows;
-import io.waybill.protocol.FileNames;
 import io.waybill.tables.cleanup.Differences.Level;
 import io.waybill.tables.cleanup.Differences.Link;
 import io.waybill.tables.files.Locations;
+import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.state.Head;
@@ -21,6 +21,7 @@ import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * retained or expired.
  *
  * <p>A due snapshot that cannot be read only leaves files. Any other that cannot be read ends the look with a {@link Refusal}.
+ * A due snapshot or a file that storage refuses keeps a row, for a later look.
  */
 public final class Look {
     /** As many candidates as a look should hold in memory. */
@@ -59,8 +61,8 @@ public final class Look {
     private final Roots roots;
     private final Map<Long, Candidate> candidates = new ConcurrentHashMap<>();
 
-    /** The candidates' hashes by those of their twins, which MinIO takes for the same files. Stored hashes tell the two apart. */
-    private final Map<Long, Long> twins = new ConcurrentHashMap<>();
+    /** By the hash of a file's {@linkplain Warehouse#identity identity}, those of the candidates that are its other names. */
+    private final Map<Long, Set<Long>> otherNames = new ConcurrentHashMap<>();
 
     private final List<Uncollected> taken = new ArrayList<>();
     private final long dueThrough;
@@ -71,6 +73,8 @@ public final class Look {
 
     /** The newest retained snapshot whose files have been, so that later ones need not be read whole. */
     private @Nullable Root newest;
+
+    private boolean metRefusal;
 
     private record Candidate(Level level, String file) {}
 
@@ -122,6 +126,11 @@ public final class Look {
         return isWhole;
     }
 
+    /** Whether storage has refused a file, for which something stays due. */
+    public boolean metRefusal() {
+        return metRefusal;
+    }
+
     /** The files that only due snapshots reach, inside some directories, in the order in which they may go. */
     public List<String> filesIn(List<String> directories) {
         return stagesIn(directories).stream().flatMap(List::stream).toList();
@@ -145,14 +154,26 @@ public final class Look {
                         .anyMatch(locks::isPaused)) {
             return false;
         }
-        boolean isDone = new Disposal(storage, locks).delete(stages, () -> {
-            List<String> stillInside = directories.get();
-            return stillInside != null && catchUp() ? file -> mayGo(file, stillInside) : null;
-        });
+        boolean isDone = new Disposal(storage, locks)
+                .delete(
+                        stages,
+                        () -> {
+                            List<String> stillInside = directories.get();
+                            return stillInside != null && catchUp() ? file -> mayGo(file, stillInside) : null;
+                        },
+                        this::keep);
         if (isDone) {
             rows.forget(taken);
         }
         return isDone;
+    }
+
+    /** An orphan needs no row, since the next listing finds it again. */
+    private void keep(List<String> denied) {
+        metRefusal = true;
+        if (!taken.isEmpty()) {
+            rows.keep(denied, Collections.max(taken, Comparator.comparingLong(Uncollected::version)));
+        }
     }
 
     private List<List<String>> stagesIn(List<String> directories) {
@@ -167,7 +188,7 @@ public final class Look {
 
     private boolean mayGo(String file, List<String> directories) {
         return candidates.containsKey(DeletionLocks.hash(file))
-                && directories.stream().anyMatch(directory -> Locations.isUnder(directory, file));
+                && storage.warehouse().liesIn(directories, file);
     }
 
     /**
@@ -197,6 +218,7 @@ public final class Look {
         List<Link> chain =
                 Differences.chain(untaken.keySet(), later.isEmpty() ? roots.oldestRetained() : later.getFirst());
         Differences differences = Differences.ofWhatIsLeft(storage);
+        int refused = 0;
         Set<Root> heirsLeft = new LinkedHashSet<>();
         for (List<Link> batch : differences.batches(chain)) {
             // Most snapshots have nothing beyond their heirs, which an earlier look has found. An error here only
@@ -206,7 +228,11 @@ public final class Look {
                     .toList();
             differences.read(differing, (_, level, file) -> add(level, file));
             for (Link link : batch) {
-                take(Objects.requireNonNull(untaken.remove(link.snapshot())), Level.LIST);
+                if (differences.wasRefused(link.snapshot())) {
+                    refused++;
+                } else {
+                    take(Objects.requireNonNull(untaken.remove(link.snapshot())), Level.LIST);
+                }
                 heirsLeft.remove(link.snapshot());
                 Stream.ofNullable(link.heir()).forEach(heirsLeft::add);
             }
@@ -214,7 +240,9 @@ public final class Look {
                 break;
             }
         }
-        if (taken.size() == oldest.stream().filter(this::isDue).count()) {
+        differences.refused().forEach(this::strike);
+        metRefusal = refused > 0;
+        if (taken.size() + refused == oldest.stream().filter(this::isDue).count()) {
             return true;
         }
         // The next look finds the files that were left to a due heir only through that heir's manifests.
@@ -278,12 +306,12 @@ public final class Look {
     private void strikeAndRemember(List<Link> batch) {
         SetMultimap<Link, Long> found = HashMultimap.create();
         kept.read(batch, (link, _, file) -> {
-            long hash = DeletionLocks.hash(file);
-            strike(hash);
+            List<Long> hashes = hashesOf(file);
+            hashes.forEach(this::strike);
             if (link.heir() != null) {
                 synchronized (found) {
                     if (found.get(link).size() <= MAX_REMEMBERED_FILES) {
-                        found.put(link, hash);
+                        found.putAll(link, hashes);
                     }
                 }
             }
@@ -307,16 +335,29 @@ public final class Look {
     }
 
     private void add(Level level, String file) {
-        candidates.putIfAbsent(DeletionLocks.hash(file), new Candidate(level, file));
-        twins.put(DeletionLocks.hash(FileNames.twin(file)), DeletionLocks.hash(file));
+        List<Long> hashes = hashesOf(file);
+        candidates.putIfAbsent(hashes.getFirst(), new Candidate(level, file));
+        if (hashes.size() > 1) {
+            otherNames
+                    .computeIfAbsent(hashes.getLast(), _ -> ConcurrentHashMap.newKeySet())
+                    .add(hashes.getFirst());
+        }
+    }
+
+    /** That of a name, and then that of the file's identity if it differs. */
+    private List<Long> hashesOf(String file) {
+        String identity = storage.warehouse().identity(file);
+        return identity.equals(Locations.canonical(file))
+                ? List.of(DeletionLocks.hash(file))
+                : List.of(DeletionLocks.hash(file), DeletionLocks.hash(identity));
     }
 
     private void strike(String file) {
-        strike(DeletionLocks.hash(file));
+        hashesOf(file).forEach(this::strike);
     }
 
     private void strike(long hash) {
         candidates.remove(hash);
-        candidates.remove(twins.getOrDefault(hash, hash));
+        otherNames.getOrDefault(hash, Set.of()).forEach(candidates::remove);
     }
 }

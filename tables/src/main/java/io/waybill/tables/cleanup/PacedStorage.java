@@ -1,9 +1,12 @@
 package io.waybill.tables.cleanup;
 
 import com.google.common.collect.Streams;
+import com.google.common.util.concurrent.RateLimiter;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.MetadataJson;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -11,6 +14,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileInfo;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The warehouse as a node's collector uses it: within a budget of requests, and with a bound on the files that it has open. */
 public final class PacedStorage {
@@ -18,8 +23,11 @@ public final class PacedStorage {
     private static final int FILES_PER_LISTING = 1000;
     private static final int CORES = Integer.getInteger(
             "jdk.virtualThreadScheduler.parallelism", Runtime.getRuntime().availableProcessors());
+    private static final Logger LOG = LoggerFactory.getLogger(PacedStorage.class);
 
     private final Warehouse warehouse;
+    private final boolean hidesRetries;
+    private final RateLimiter warnings;
     private final Runnable budget;
     private final BooleanSupplier isWanted;
     private final Semaphore room;
@@ -27,8 +35,13 @@ public final class PacedStorage {
     private final LongAdder requests;
     private final LongAdder deletedFiles;
 
-    /** @param budget returns once there is room for another request */
-    public PacedStorage(Warehouse warehouse, Runnable budget) {
+    /**
+     * @param budget returns once there is room for another request
+     * @param hidesRetries whether the FileIO may repeat a deletion without saying so
+     */
+    public PacedStorage(Warehouse warehouse, Runnable budget, boolean hidesRetries) {
+        this.hidesRetries = hidesRetries;
+        this.warnings = RateLimiter.create(1);
         this.warehouse = warehouse;
         this.budget = budget;
         this.isWanted = () -> true;
@@ -39,6 +52,8 @@ public final class PacedStorage {
     }
 
     private PacedStorage(PacedStorage shared, BooleanSupplier isWanted) {
+        this.hidesRetries = shared.hidesRetries;
+        this.warnings = shared.warnings;
         this.warehouse = shared.warehouse;
         this.budget = shared.budget;
         this.isWanted = isWanted;
@@ -67,6 +82,19 @@ public final class PacedStorage {
     /** Whoever sends a request through it calls {@link #pace} first. */
     Warehouse warehouse() {
         return warehouse;
+    }
+
+    boolean hidesRetries() {
+        return hidesRetries;
+    }
+
+    /** Names a file that the work at hand goes on without. A policy may refuse millions, so only some get a line. */
+    void warnOfRefusal(StorageException refusal) {
+        if (warnings.tryAcquire()) {
+            LOG.warn(
+                    "Storage refuses a file, which is left for another try: {}",
+                    MetadataJson.quote(String.valueOf(refusal.getMessage())));
+        }
     }
 
     void pace() {

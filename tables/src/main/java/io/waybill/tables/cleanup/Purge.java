@@ -3,15 +3,14 @@ package io.waybill.tables.cleanup;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.cleanup.Differences.Level;
-import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Roots;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.iceberg.TableProperties;
 
 /**
  * Deletes the files that a dropped table or its {@link Uncollected} snapshots name,
@@ -24,32 +23,45 @@ public final class Purge {
     private final Disposal disposal;
     private final Supplier<List<String>> unshared;
     private final SetMultimap<Level, String> queued = LinkedHashMultimap.create();
+    private final FileWalk walk;
+    private final boolean ownsData;
     private boolean sparedAny;
+    private boolean wasDenied;
 
-    /** @param unshared gives the directories in which it may delete, as of the moment at which it is asked */
-    public Purge(Disposal disposal, Supplier<List<String>> unshared) {
-        this.disposal = disposal;
-        this.unshared = unshared;
+    /** How a purge has ended. */
+    public enum Result {
+        ALL_GONE,
+        /** Some files are to stay. */
+        SPARED_SOME,
+        /** Storage has refused a file. The lists and manifests from there on have stayed, so that another run finds it. */
+        REFUSED
     }
 
     /**
-     * Returns whether all of the table's files are gone.
-     *
-     * @param unlogged metadata files of the table that it no longer names
+     * @param unshared gives the directories in which it may delete, as of the moment at which it is asked
+     * @param ownsData false if the files that manifests name are to stay
      */
-    public boolean run(TableState table, List<String> unlogged) {
-        if (unshared.get().isEmpty()) {
-            return false;
-        }
-        boolean ownsData = table.definition().metadata().propertyAsBoolean(TableProperties.GC_ENABLED, true);
-        // Metadata files go first, so that nobody registers a table whose data is going.
-        Stream.concat(unlogged.stream(), FileWalk.looseFiles(table).stream()).forEach(file -> queue(Level.LIST, file));
-        flush();
-        FileWalk walk = new FileWalk(disposal.storage(), (level, file) -> {
+    public Purge(Disposal disposal, Supplier<List<String>> unshared, boolean ownsData) {
+        this.disposal = disposal;
+        this.unshared = unshared;
+        this.ownsData = ownsData;
+        this.walk = new FileWalk(disposal.storage(), (level, file) -> {
             if (ownsData || level != Level.CONTENT) {
                 queue(level, file);
             }
         });
+    }
+
+    /** @param unlogged metadata files of the table that it no longer names */
+    public Result run(TableState table, List<String> unlogged) {
+        if (unshared.get().isEmpty()) {
+            return Result.SPARED_SOME;
+        }
+        // Metadata files go first, so that nobody registers a table whose data is going.
+        Stream.concat(unlogged.stream(), FileWalk.looseFiles(table).stream()).forEach(file -> queue(Level.LIST, file));
+        flush();
+        boolean leftLooseFiles = wasDenied;
+        wasDenied = false; // The table's rows lead to those, so no list need stay for them.
         new Roots(disposal.locks().ledger(), table.id(), FILES_PER_BATCH)
                 .removed(0)
                 .flatMap(List::stream)
@@ -62,7 +74,14 @@ public final class Purge {
                 });
         walk.visit(table);
         flush();
-        return ownsData && !walk.metUnreadableFile() && !sparedAny;
+        if (leftLooseFiles || metRefusal()) {
+            return Result.REFUSED;
+        }
+        return ownsData && !walk.metUnreadableFile() && !sparedAny ? Result.ALL_GONE : Result.SPARED_SOME;
+    }
+
+    private boolean metRefusal() {
+        return wasDenied || walk.metRefusal();
     }
 
     private void queue(Level level, String file) {
@@ -75,18 +94,20 @@ public final class Purge {
     /** It asks again once the files are locked, since another table may have come into their directory until then. */
     private void flush() {
         Predicate<String> mayGo = mayGo();
+        Set<String> content = Set.copyOf(queued.get(Level.CONTENT));
         var _ = disposal.delete(
                 Stream.of(Level.values())
                         .map(level ->
                                 queued.removeAll(level).stream().filter(mayGo).toList())
                         .toList(),
-                this::mayGo);
+                () -> mayGo().and(file -> content.contains(file) || !metRefusal()),
+                _ -> wasDenied = true);
     }
 
     private Predicate<String> mayGo() {
         List<String> directories = unshared.get();
         return file -> {
-            boolean isInside = directories.stream().anyMatch(directory -> Locations.isUnder(directory, file));
+            boolean isInside = disposal.storage().warehouse().liesIn(directories, file);
             sparedAny |= !isInside;
             return isInside;
         };

@@ -17,11 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.iceberg.BlobMetadata;
 import org.apache.iceberg.GenericBlobMetadata;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.MetadataUpdate;
+import org.apache.iceberg.PartitionStatisticsFile;
 import org.apache.iceberg.PartitionStatisticsFileParser;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.StatisticsFile;
@@ -148,23 +148,23 @@ public final class Updates {
     }
 
     /** Those that the request does not take off the table again. An expiry in a transaction has deleted the others. */
-    static List<String> lastingStatisticsFiles(List<MetadataUpdate> updates) {
-        Map<Long, String> ofTable = new LinkedHashMap<>();
-        Map<Long, String> ofPartitions = new LinkedHashMap<>();
+    static Map<String, Long> lastingStatisticsFiles(List<MetadataUpdate> updates) {
+        Map<Long, StatisticsFile> ofTable = new LinkedHashMap<>();
+        Map<Long, PartitionStatisticsFile> ofPartitions = new LinkedHashMap<>();
         for (MetadataUpdate update : updates) {
             switch (update) {
-                case MetadataUpdate.SetStatistics set ->
-                    ofTable.put(set.snapshotId(), set.statisticsFile().path());
+                case MetadataUpdate.SetStatistics set -> ofTable.put(set.snapshotId(), set.statisticsFile());
                 case MetadataUpdate.RemoveStatistics remove -> ofTable.remove(remove.snapshotId());
                 case MetadataUpdate.SetPartitionStatistics set ->
-                    ofPartitions.put(
-                            set.snapshotId(), set.partitionStatisticsFile().path());
+                    ofPartitions.put(set.snapshotId(), set.partitionStatisticsFile());
                 case MetadataUpdate.RemovePartitionStatistics remove -> ofPartitions.remove(remove.snapshotId());
                 default -> {}
             }
         }
-        return Stream.concat(ofTable.values().stream(), ofPartitions.values().stream())
-                .toList();
+        Map<String, Long> sizes = new LinkedHashMap<>();
+        ofTable.values().forEach(file -> sizes.put(file.path(), file.fileSizeInBytes()));
+        ofPartitions.values().forEach(file -> sizes.put(file.path(), file.fileSizeInBytes()));
+        return sizes;
     }
 
     private void setRef(String name, SnapshotRef ref) {

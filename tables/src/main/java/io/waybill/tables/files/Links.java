@@ -2,6 +2,7 @@ package io.waybill.tables.files;
 
 import io.waybill.tables.Refusal;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,11 +17,16 @@ final class Links {
      */
     static void requireOwnName(String location, List<String> roots) {
         String name = Locations.canonical(location);
-        if (!name.startsWith("/")) {
-            return;
+        if (name.startsWith("/") && !ownName(name, roots).equals(name)) {
+            throw Refusal.cannotTell(
+                    location
+                            + " leads through a symbolic link to a file elsewhere in the warehouse. Name the file without the link");
         }
-        Path file = Path.of(name);
-        Path real = realPathOf(file);
+    }
+
+    /** The name in the warehouse of the place to which a path leads. It is the path itself unless that is refused. */
+    static String ownName(String path, List<String> roots) {
+        Path real = realPathOf(Path.of(path));
         List<Path> ownNames = roots.stream()
                 .map(Locations::canonical)
                 .filter(root -> root.startsWith("/"))
@@ -32,20 +38,18 @@ final class Links {
                     }
                 })
                 .toList();
-        if (!ownNames.isEmpty() && !ownNames.contains(file)) {
-            throw Refusal.cannotTell(
-                    location
-                            + " leads through a symbolic link to a file elsewhere in the warehouse. Name the file without the link");
-        }
+        return ownNames.isEmpty() || ownNames.contains(Path.of(path))
+                ? path
+                : ownNames.getFirst().toString();
     }
 
-    private static Path realPathOf(Path path) {
+    static Path realPathOf(Path path) {
         try {
             return path.toRealPath();
         } catch (NoSuchFileException _) {
             return path;
         } catch (IOException e) {
-            throw new StorageException(path.toString(), e);
+            throw new StorageException(path.toString(), new UncheckedIOException(e));
         }
     }
 }

@@ -16,6 +16,14 @@ public final class StorageException extends RuntimeException {
         return getCause() instanceof RuntimeException failure && failure.getCause() instanceof AccessDeniedException;
     }
 
+    /**
+     * Whether storage has turned this file away, by a policy or from an archive. That can last for good, so it must stop only
+     * the work that needs the file. The outcome of any other failure is unknown, and a retry may get past it.
+     */
+    public boolean wasRefused() {
+        return wasDenied() || isArchived();
+    }
+
     /** Whether the file is in an archive, where no retry will reach it. The S3 clients share only the error's name. */
     public boolean isArchived() {
         return names("InvalidObjectState");

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import io.waybill.protocol.FileNames;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.memory.Content;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.exceptions.NotFoundException;
@@ -100,6 +103,32 @@ public final class Warehouse {
         return roots.stream().anyMatch(root -> Locations.isUnder(root, location));
     }
 
+    /** As {@link FileNames#identity}, and equal for names that lead to one file through symbolic links too. */
+    public String identity(String location) {
+        return mayBeLinked(location)
+                ? Links.realPathOf(Path.of(Locations.canonical(location))).toString()
+                : FileNames.identity(location);
+    }
+
+    /** The location, or the name of the place in the warehouse to which a symbolic link leads it. */
+    public String withoutLinks(String location) {
+        if (!mayBeLinked(location)) {
+            return location;
+        }
+        String name = Links.ownName(Locations.canonical(location), roots);
+        return name.equals(Locations.canonical(location)) ? location : name;
+    }
+
+    /** Whether both a name and the file to which it leads are in or below some directories. */
+    public boolean liesIn(List<String> directories, String location) {
+        Predicate<String> isInside = name -> directories.stream().anyMatch(it -> Locations.isUnder(it, name));
+        return isInside.test(location) && isInside.test(withoutLinks(location));
+    }
+
+    private boolean mayBeLinked(String location) {
+        return Locations.canonical(location).startsWith("/") && contains(location) && Locations.isStorable(location);
+    }
+
     public void requireInside(String location) {
         if (!contains(location)) {
             throw Refusal.badRequest(location + " is outside the warehouse " + String.join(", ", roots));
@@ -138,7 +167,7 @@ public final class Warehouse {
     }
 
     /**
-     * Starts {@link #requireDataFiles}. A long check ends first, or commits that queue behind this one would wait for it.
+     * Starts to check that data and delete files exist in the warehouse, and to correct their sizes. A long check ends first, or commits that queue behind this one would wait for it.
      * So does every check for a while after one has failed, or a stream of missing files would keep undoing the queue.
      *
      * @param stated the sizes to compare, by location
@@ -167,14 +196,9 @@ public final class Warehouse {
         boolean passed = false;
         try {
             measure(locations, (location, size) -> {
-                if (!stated.containsKey(location) || (size > 0 && size == stated.get(location))) {
+                if (!stated.containsKey(location) || !contradicts(location, size, stated.get(location))) {
                     return;
                 }
-                // A gateway that does not tell sizes gives 0.
-                if (size == 0 && readStart(location, 1).length > 0) {
-                    return;
-                }
-                confirmByListing(location, size);
                 if (size == 0) {
                     throw Refusal.missing(location, "File " + location + " is empty");
                 }
@@ -189,6 +213,15 @@ public final class Warehouse {
                 distrustChecks();
             }
         }
+    }
+
+    private boolean contradicts(String location, long size, long stated) {
+        // A gateway that does not tell sizes gives 0.
+        if (size > 0 ? size == stated : readStart(location, 1).length > 0) {
+            return false;
+        }
+        confirmByListing(location, size);
+        return true;
     }
 
     /**
@@ -212,14 +245,22 @@ public final class Warehouse {
         }
     }
 
-    /** Refuses data, delete and statistics files that are outside the warehouse or missing. */
-    public void requireDataFiles(Collection<String> locations) {
-        measure(locations, (_, _) -> {});
+    /** Refuses files that are outside the warehouse, missing, or of another size than their writer states. */
+    public void requireDataFiles(Map<String, Long> sizes) {
+        measure(sizes.keySet(), (location, size) -> {
+            long stated = sizes.getOrDefault(location, size);
+            if (size != stated && contradicts(location, size, stated)) {
+                throw Refusal.badRequest("File %s has %d bytes, and not the %d that the request states"
+                        .formatted(location, size, stated));
+            }
+        });
     }
 
     private void measure(Collection<String> locations, ObjLongConsumer<String> sizes) {
         locations.forEach(Warehouse::requireUnambiguous);
         if (!checkDataFiles) {
+            // The index of directories would not show whose file a link leads to.
+            locations.stream().filter(this::mayBeLinked).forEach(it -> Links.requireOwnName(it, roots));
             return;
         }
         parallel.forEach(locations.stream().distinct().toList(), location -> {

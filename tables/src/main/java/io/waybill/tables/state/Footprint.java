@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index from directories to the tables that have ever had files in them or below. Every commit enters its files'
@@ -31,7 +32,7 @@ public final class Footprint {
     /** Stands for any directory: a table is entered here until its manifests have been read. */
     private static final String UNKNOWN = "?";
 
-    /** Stands for any directory for good: the table has a list or manifest that the catalog cannot read. */
+    /** Stands for any directory: the table has a list or manifest that the catalog cannot read. */
     private static final String UNREADABLE = "!";
 
     /** Stands for unregistered tables that shared a directory. They live on elsewhere, so nothing is deleted there. */
@@ -57,7 +58,9 @@ public final class Footprint {
         /** Its writers put or found them there. */
         WRITTEN,
         /** It came with lists or manifests there, which is the only way to share one that the catalog wrote. */
-        ADOPTED
+        ADOPTED,
+        /** Only for {@link #DEPARTED} and {@link #ERASED}, whose {@linkplain #isShallow shallow} entries must replace no other. */
+        SHALLOW
     }
 
     /** Enters the directories that a table's definition gives it. */
@@ -73,7 +76,7 @@ public final class Footprint {
 
     public static void addFile(Overlay rows, long tableId, Definition table, String location) {
         if (!table.territory().contains(location)) {
-            add(rows, tableId, parentOf(location), Use.WRITTEN);
+            add(rows, tableId, key(tableId, parentOf(location), Use.WRITTEN), true);
         }
     }
 
@@ -89,12 +92,23 @@ public final class Footprint {
 
     /** Notes that a table has files which the catalog cannot find out. */
     public static void addUnreadable(Overlay rows, long tableId) {
-        add(rows, tableId, UNREADABLE, Use.WRITTEN);
+        addUnreadable(rows, new Unreadable(tableId));
     }
 
-    /** Whether any other table may name any file, since it has a list or manifest that the catalog cannot read. */
-    public static boolean anotherIsUnreadable(Rows rows, long tableId) {
-        return isShared(rows, UNREADABLE, tableId);
+    /** It replaces any earlier note, so that a survey which began before cannot take this one back. */
+    public static void addUnreadable(Overlay rows, Unreadable note) {
+        add(rows, note.tableId(), UNREADABLE, Use.WRITTEN);
+        rows.put(unreadableKey(note.tableId()), note.row());
+    }
+
+    public static byte[] unreadableKey(long tableId) {
+        return key(tableId, UNREADABLE, Use.WRITTEN);
+    }
+
+    /** Visits the tables that may name any file, while the visitor returns true. */
+    public static void searchUnreadable(Rows rows, Predicate<Unreadable> visitor) {
+        rows.scan(
+                below(UNREADABLE).pack(), below(UNREADABLE).packEnd(), (_, row) -> visitor.test(Unreadable.read(row)));
     }
 
     /** Whether a table came with lists, by a register or an upgrade. */
@@ -143,46 +157,68 @@ public final class Footprint {
     }
 
     private static void add(Overlay rows, long tableId, String directory, Use use) {
-        byte[] key = key(tableId, directory, use);
-        if (rows.get(key) == null) {
-            rows.put(key, new Packer().number(tableId).pack());
+        add(rows, tableId, key(tableId, directory, use), false);
+    }
+
+    private static void add(Overlay rows, long tableId, byte[] key, boolean isShallow) {
+        byte[] row = rows.get(key);
+        if (row == null || (isShallow(row) && !isShallow)) {
+            rows.put(key, row(tableId, isShallow));
             rows.put(RowKind.FOOTPRINT.of(tableId).raw(key).pack(), new byte[0]);
         }
+    }
+
+    private static byte[] row(long tableId, boolean isShallow) {
+        Packer out = new Packer().number(tableId);
+        return (isShallow ? out.flag(true) : out).pack();
+    }
+
+    /** Whether an entry stands only for files right in its directory. Earlier releases take any to stand for all below it too. */
+    private static boolean isShallow(byte[] row) {
+        return Arrays.equals(row, row(new Unpacker(row).number(), true));
+    }
+
+    /** An earlier release leaves an entry shallow when it makes that directory a table's own, so the table is asked too. */
+    private static boolean reachesBelow(Rows rows, String directory, byte @Nullable [] row) {
+        if (row == null || !isShallow(row)) {
+            return true;
+        }
+        Definition.Placement table = Definition.placement(rows, new Unpacker(row).number());
+        return table != null && table.territory().contains(directory + "/");
     }
 
     /** Takes a table out of the index, and leaves {@link #ERASED} in the directories that it has shared. */
     public static List<Edit> removal(Rows rows, long tableId) {
         List<Edit> edits = new ArrayList<>();
         RowKind.FOOTPRINT.forEach(rows, tableId, (key, _) -> edits.add(new Edit.Delete(key.rest())));
-        directories(rows, tableId).stream()
-                .filter(directory -> isShared(rows, directory, tableId))
-                .forEach(directory -> edits.add(entry(ERASED, directory)));
+        edits.addAll(standIns(rows, tableId, ERASED, directory -> isShared(rows, directory, tableId)));
         return edits;
     }
 
     /** Enters {@link #DEPARTED} wherever a table is known to have files. */
     public static List<Edit> departure(Rows rows, long tableId) {
-        int idBytes = new Packer().number(tableId).pack().length;
-        byte[] id = new Packer().number(DEPARTED).pack();
+        return standIns(rows, tableId, DEPARTED, _ -> true);
+    }
+
+    /** Copies of a table's entries under some directories, for another id. */
+    private static List<Edit> standIns(Rows rows, long tableId, long standIn, Predicate<String> wanted) {
+        List<byte[]> keys = new ArrayList<>();
+        RowKind.FOOTPRINT.forEach(rows, tableId, (name, _) -> keys.add(name.rest()));
         List<Edit> edits = new ArrayList<>();
-        RowKind.FOOTPRINT.forEach(rows, tableId, (name, _) -> {
-            byte[] key = name.rest();
-            if (isPlace(directoryIn(key))) {
-                edits.add(new Edit.Put(Bytes.concat(Arrays.copyOf(key, key.length - idBytes), id), id));
+        for (byte[] key : keys) {
+            String directory = directoryIn(key);
+            if (isPlace(directory) && wanted.test(directory)) {
+                boolean isShallow = !reachesBelow(rows, directory, rows.get(key));
+                Use use = isShallow ? Use.SHALLOW : standIn == DEPARTED && isAdopted(key) ? Use.ADOPTED : Use.WRITTEN;
+                edits.add(new Edit.Put(key(standIn, directory, use), row(standIn, isShallow)));
             }
-        });
+        }
         return edits;
     }
 
     /** Enters it for a whole directory. */
     public static Edit departureFrom(String directory) {
-        return entry(DEPARTED, directory);
-    }
-
-    private static Edit entry(long tableId, String directory) {
-        return new Edit.Put(
-                key(tableId, directory, Use.WRITTEN),
-                new Packer().number(tableId).pack());
+        return new Edit.Put(key(DEPARTED, directory, Use.WRITTEN), row(DEPARTED, false));
     }
 
     /** The directories under which a table is entered. */
@@ -231,14 +267,15 @@ public final class Footprint {
         Set<Long> tables = new HashSet<>();
         collect(rows, below(directory), tables, limit);
         for (String parent = parentOf(directory); !parent.isEmpty(); parent = parentOf(parent)) {
-            collect(rows, exactly(parent), tables, limit);
+            String outer = parent;
+            collect(rows, exactly(outer), row -> reachesBelow(rows, outer, row), tables, limit);
         }
         return tables;
     }
 
-    /** Whether another table has ever been entered under a directory or its twin, below it or above it. */
+    /** Whether another table has ever been entered under a directory, below it or above it, with any number of slashes after the bucket. */
     public static boolean isShared(Rows rows, String directory, long tableId) {
-        return Stream.of(directory, FileNames.twin(directory))
+        return namesInUse(rows, directory).stream()
                 .flatMap(name -> tablesIn(rows, name, 1).stream())
                 .anyMatch(id -> id != tableId);
     }
@@ -310,14 +347,35 @@ public final class Footprint {
         return tables;
     }
 
+    /** A directory's {@linkplain FileNames#identity identity}, and its names with as many surplus slashes as any entry has. */
+    private static List<String> namesInUse(Rows rows, String directory) {
+        String name = FileNames.identity(directory);
+        List<String> names = Lists.newArrayList(name);
+        int bucketEnd = name.startsWith("s3://") ? name.indexOf('/', "s3://".length()) : -1;
+        if (bucketEnd > 0) {
+            for (String bucket = name.substring(0, bucketEnd + 1);
+                    !isUnused(bucket).holds(rows);
+                    bucket += "/") {
+                names.add(bucket + name.substring(bucketEnd));
+            }
+        }
+        return names;
+    }
+
     private static String parentOf(String location) {
         String canonical = Locations.canonical(location);
         return canonical.substring(0, Math.max(0, canonical.lastIndexOf('/')));
     }
 
     private static void collect(Rows rows, Packer prefix, Set<Long> tables, int limit) {
+        collect(rows, prefix, _ -> true, tables, limit);
+    }
+
+    private static void collect(Rows rows, Packer prefix, Predicate<byte[]> counts, Set<Long> tables, int limit) {
         rows.scan(prefix.pack(), prefix.packEnd(), (_, row) -> {
-            tables.add(new Unpacker(row).number());
+            if (counts.test(row)) {
+                tables.add(new Unpacker(row).number());
+            }
             return tables.size() <= limit;
         });
     }

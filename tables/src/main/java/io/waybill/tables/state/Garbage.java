@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -21,10 +22,15 @@ public record Garbage(
             return;
         }
         String uuid = draft.definition().metadata().uuid();
-        Garbage file = new Garbage(draft.nowMillis() + graceMillis, uuid, draft.tableId(), location);
-        draft.lineage()
-                .rows()
-                .put(file.key(), new Packer().text(uuid).number(draft.tableId()).pack());
+        Edit.Put row = new Garbage(0, uuid, draft.tableId(), location).dueAt(draft.nowMillis() + graceMillis);
+        draft.lineage().rows().put(row.key(), row.value());
+    }
+
+    /** The row that lists the file for a time. */
+    public Edit.Put dueAt(long millis) {
+        Packer table = new Packer().text(tableUuid);
+        return new Edit.Put(
+                due(millis).text(location).pack(), (tableId == null ? table : table.number(tableId)).pack());
     }
 
     /** Visits the files whose time has come, for as long as the visitor returns true. */

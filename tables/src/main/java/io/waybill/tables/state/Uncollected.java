@@ -92,7 +92,7 @@ public record Uncollected(
         return prefix(tableId).fixed(version).fixed(ordinal).pack();
     }
 
-    private byte[] row() {
+    public byte[] row() {
         Packer out = new Packer().text(file);
         if (snapshot != null) {
             out.number(snapshot.serial())

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,7 @@ class LinksTest {
         InMemoryFileIO io = new InMemoryFileIO();
         io.addFile(root + "/" + name, new byte[1]);
         new Warehouse(io, List.of(root), true, new Parallel(Runnable::run), () -> true)
-                .requireDataFiles(List.of(root + "/" + name));
+                .checkDataFiles(List.of(root + "/" + name), Map.of())
+                .forecast();
     }
 }

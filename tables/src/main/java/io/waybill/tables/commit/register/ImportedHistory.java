@@ -37,7 +37,11 @@ final class ImportedHistory {
         this.territory = territory;
         this.doomed = doomed;
         this.isTooLong = snapshots.size() > MAX_SNAPSHOTS;
-        this.walk = HistoryWalk.readSome(isTooLong ? Stream.empty() : snapshots.stream(), warehouse, this::note);
+        this.walk = HistoryWalk.readSome(
+                isTooLong ? Stream.empty() : snapshots.stream(),
+                warehouse,
+                (file, isLive) ->
+                        Stream.of(file, warehouse.withoutLinks(file)).distinct().forEach(name -> note(name, isLive)));
         if (doomedFile != null) {
             doomed.refuse(doomedFile);
         }
