@@ -11,8 +11,10 @@ import io.waybill.protocol.Headers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
@@ -134,6 +136,21 @@ class MisjudgedRerunsTest extends OnOneTable {
 
         assertThat(commit(overwriteInTheRun(written)).headers())
                 .containsEntry(Headers.SNAPSHOT_ID, "" + first.snapshot().snapshotId());
+    }
+
+    @Test
+    void anOverwriteInTwoSnapshotsIsDoneIfItsTwinOvertookIt() {
+        Supplier<Prepared> overwrite = () -> Prepared.of(table, draft -> {
+            for (SnapshotUpdate<?> step :
+                    List.of(draft.newDelete().deleteFile(old), draft.newAppend().appendFile(file(table)))) {
+                RUN.forEach(step::set);
+                step.commit();
+            }
+        });
+        Prepared twin = overwrite.get();
+        land(overwrite.get());
+
+        assertThat(commit(twin).status()).isEqualTo(200);
     }
 
     private Prepared overwriteInTheRun(DataFile replaced) {

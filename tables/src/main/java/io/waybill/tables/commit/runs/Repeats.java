@@ -218,9 +218,7 @@ public final class Repeats {
             completed.addAll(pieces.get(i));
             Origin origin = new Origin(
                     addition.branch(),
-                    completed.isEmpty()
-                            ? extras
-                            : RunFiles.addedTo(extras, addition.files().get()),
+                    completed.isEmpty() ? extras : RunFiles.addedTo(extras, addition, additions),
                     completed.stream().distinct().toList());
             Witnesses.of(table, addition).ifPresent(Witnesses::record);
             record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());

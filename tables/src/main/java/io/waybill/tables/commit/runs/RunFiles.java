@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Snapshots;
+import io.waybill.tables.state.Run;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -14,14 +15,20 @@ import java.util.List;
  */
 record RunFiles(List<Long> extras) {
     private static final long RECORDED = hash("files", List.of());
+    private static final int MAX_STEPS = 32;
 
-    static List<Long> addedTo(List<Long> extras, Addition.Files files) {
+    /** @param request all its request's snapshots, since PyIceberg's overwrite removes files in one and adds in the next */
+    static List<Long> addedTo(List<Long> extras, Addition last, List<Addition> request) {
         List<Long> all = new ArrayList<>(extras);
         all.add(RECORDED);
-        all.add(hash("added", files.added()));
-        if (!files.removed().isEmpty()) {
-            all.add(hash("removed", files.removed()));
-        }
+        all.add(hash("added", last.files().get().added()));
+        Run run = WriterSequence.runIn(last.summary(), "");
+        request.stream()
+                .limit(MAX_STEPS)
+                .filter(step -> run != null && run.equals(WriterSequence.runIn(step.summary(), "")))
+                .map(step -> step.files().get().removed())
+                .filter(removed -> !removed.isEmpty())
+                .forEach(removed -> all.add(hash("removed", removed)));
         return all;
     }
 
