@@ -41,10 +41,6 @@ class UnseenLossesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "Stock Java asserts nothing about a branch that it removes, and the catalog doubts it only for a day",
-            withExceptions = AssertionError.class)
     void anExpiryThatArrivesADayLateKeepsTheCommitThatItMissed() {
         ageBranch("aged");
         Prepared expiry = Prepared.of(
