@@ -1,7 +1,5 @@
 # A node without its archive volume archives onto its own disk
 
-**Open,** rank 2.
-
 **Found by** a model, testing the core at 60f72f1d. It showed in two runs of two. The cause is from reading.
 
 **How it showed.**
@@ -16,6 +14,10 @@ and the dropped table was back. With the volume mounted, nothing was lost.
 
 **Cause.** `WarehouseSeals` guards only the warehouse, and `ArchiveLocation` opens its own FileIO. `Claims.renew` takes an empty listing for a new archive. The leader's `ARCHIVED` notices then release replies, and keep the others from shipping.
 
-**Suggested fix, not tried.** Seal a directory archive as the warehouse is sealed. Put the claim's name in each notice, and believe only a shipper whose claim is in one's own archive, which also catches a node with another `archive.location`.
+**Fix.** A directory archive is sealed as the warehouse is, on the node's disk and in the ledger. A node without the volume then ships nothing, so another stands in.
+
+Putting the claim's name in each notice was not built. It would also catch a node that is given another `archive.location`, but nodes of 60f72f1d send no such name.
+
+**Cost.** Two checks for a file around each request to a directory archive. A new volume at the old path needs the two files again.
 
 **Test.** `MisplacedNodeTest.noDropIsConfirmedWhileTheArchiveIsNotMounted`.

@@ -1,8 +1,11 @@
 package io.waybill.server;
 
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
+import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
 import io.waybill.storage.s3.LeanS3FileIO;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -20,6 +23,8 @@ final class ArchiveLocation implements AutoCloseable {
 
     private final @Nullable FileIO storage;
     private final @Nullable ArchiveConfig archive;
+    /** Empty unless the archive has a location of its own. */
+    private final List<String> ownRoot;
 
     ArchiveLocation(NodeConfig config) {
         String chosen = config.text(Option.ARCHIVE_LOCATION);
@@ -27,6 +32,7 @@ final class ArchiveLocation implements AutoCloseable {
         if (chosen.equals(OFF) || (chosen.isEmpty() && !SecurityConfig.isLocalAndOpen(config))) {
             storage = null;
             archive = null;
+            ownRoot = List.of();
             return;
         }
         Duration usual = chosen.isEmpty() ? LOCAL_RETENTION : RETENTION;
@@ -34,6 +40,7 @@ final class ArchiveLocation implements AutoCloseable {
                 config.text(Option.ARCHIVE_RETENTION).isEmpty() ? usual : config.duration(Option.ARCHIVE_RETENTION);
         List<String> root =
                 List.of(chosen.isEmpty() ? config.catalog().warehouses().getFirst() : chosen);
+        ownRoot = chosen.isEmpty() ? List.of() : root;
         try {
             storage = Storage.open(root, config.storage());
         } catch (IllegalArgumentException e) {
@@ -48,6 +55,17 @@ final class ArchiveLocation implements AutoCloseable {
             throw new ConfigException("The setting 'archive.location' needs a FileIO that can list files");
         }
         archive = canList ? new ArchiveConfig(new BlobMarks(storage, root, "/_waybill/archive/"), retention) : null;
+    }
+
+    /** An empty mount point would pass for a new archive, and take segments that no restore finds. */
+    void requireMounted(Path memory) {
+        if (storage instanceof LocalFileIO directories) {
+            directories.requireMounted(ownRoot, memory);
+        }
+    }
+
+    WarehouseSeals seals(Ledger ledger) {
+        return new WarehouseSeals(ledger, storage, ownRoot);
     }
 
     /** Null if the node keeps no archive. */

@@ -95,6 +95,7 @@ public final class Node implements AutoCloseable {
     private final RaftLedger raft;
     private final ClusterFormat format;
     private final WarehouseSeals seals;
+    private final WarehouseSeals archiveSeals;
     private final AccessControl access;
     private final @Nullable Delegation delegation;
     private final Vertx vertx;
@@ -122,6 +123,7 @@ public final class Node implements AutoCloseable {
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
         archive = new ArchiveLocation(config);
+        archive.requireMounted(config.dataDirectory());
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(MachineClock.withWall(seams.clock()))
@@ -133,6 +135,8 @@ public final class Node implements AutoCloseable {
         format = new ClusterFormat(raft, config.id(), ClusterFormat.NEWEST);
         seals = new WarehouseSeals(raft, storage, config.catalog().warehouses());
         seals.enforce();
+        archiveSeals = archive.seals(raft);
+        archiveSeals.enforce();
         access = accessControl(ledger);
         delegation = mechanism != null && access instanceof TokenAccess secured
                 ? new Delegation(ledger, credentials.bounds(), secured.grants(), mechanism, seams.clock())
@@ -351,6 +355,7 @@ public final class Node implements AutoCloseable {
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
                 .thenRun(this::readZones)
                 .thenCompose(_ -> seals.agreeWithCluster())
+                .thenCompose(_ -> archiveSeals.agreeWithCluster())
                 .thenCompose(_ -> access.agreeWithCluster());
     }
 

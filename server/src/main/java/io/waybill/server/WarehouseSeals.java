@@ -1,6 +1,7 @@
 package io.waybill.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.waybill.catalog.names.Homes;
 import io.waybill.ledger.Command;
@@ -15,24 +16,25 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has all nodes agree on which volume a directory warehouse is. A new node cannot tell an empty mount point from a new
+ * Has all nodes agree on which volume a directory warehouse or archive is. A new node cannot tell an empty mount point from a new
  * warehouse, so the ledger names a file that only the right volume has.
  */
 final class WarehouseSeals {
     private static final Logger LOG = LoggerFactory.getLogger(WarehouseSeals.class);
 
     private final Ledger ledger;
-    private final FileIO storage;
+    private final @Nullable FileIO storage;
     private final List<String> warehouses;
 
     /** If two nodes seal a directory at once, the loser's seal is an idle empty file. */
     private final String ownName = "volume-" + UUID.randomUUID();
 
-    WarehouseSeals(Ledger ledger, FileIO storage, List<String> warehouses) {
+    WarehouseSeals(Ledger ledger, @Nullable FileIO storage, List<String> warehouses) {
         this.ledger = ledger;
         this.storage = storage;
         this.warehouses = storage instanceof LocalFileIO ? warehouses : List.of();
@@ -74,7 +76,7 @@ final class WarehouseSeals {
     }
 
     private LocalFileIO directories() {
-        return (LocalFileIO) storage;
+        return (LocalFileIO) requireNonNull(storage);
     }
 
     private static byte[] key(String warehouse) {

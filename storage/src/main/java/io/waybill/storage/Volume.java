@@ -38,8 +38,8 @@ record Volume(Path root, String sealName) {
 
     void requireMountedFor(Path file) throws IOException {
         if (file.normalize().startsWith(root) && !Files.exists(seal())) {
-            throw new IOException("%s is missing. Mount the warehouse or, if it is mounted, create that file again"
-                    .formatted(seal()));
+            throw new IOException(
+                    "%s is missing. Mount its volume or, if it is mounted, create that file again".formatted(seal()));
         }
     }
 

@@ -85,7 +85,7 @@ class LocalFileIOTest extends FileIOContract {
                             () -> write(each, file, new byte[2]),
                             () -> each.deleteFile(file),
                             () -> each.listPrefix(lake + "/")))
-                    .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("Mount the warehouse"));
+                    .allSatisfy(call -> assertThatThrownBy(call).hasMessageContaining("Mount its volume"));
         }
         Files.delete(lake);
         Files.move(directory.resolve("volume"), lake);

@@ -53,7 +53,6 @@ class MisplacedNodeTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An empty mount point passes for a new archive", withExceptions = AssertionError.class)
     void noDropIsConfirmedWhileTheArchiveIsNotMounted() throws IOException {
         rest.post("/v1/namespaces/db/tables", Bodies.createTable("archived", 1));
         Rest first = rest.keyed(Rest.newKey());
