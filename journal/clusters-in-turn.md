@@ -28,7 +28,9 @@ The tester who found the bugs, a model, proposed the marks. Only the chosen opti
 
 ## What is left
 
-- Two clusters that run at once do not know each other's keys until one takes over. To close that, a drill would have to refuse every key, or both would have to decide keys in the warehouse. `KeysAfterATakeoverTest` has the expected failure.
+- Two clusters that run at once do not know each other's keys until one takes over. To close that, a drill would have to refuse every key, or both would have to decide keys in the warehouse.
+  Reading the live cluster's archive would not do: it trails, and the live cluster can decide a key after the drill has. Refusing every key would also refuse the `table accept` that a drill needs, and deciding keys in the warehouse puts
+  a conditional write into every live commit. Neither was built. Each cluster applies the key once, so no table has its rows twice. `KeysAfterATakeoverTest` has the expected failure.
 - A drill learns of the live cluster's deletions every 2 s, so for that long it can serve a table that has just lost a file. It takes no part in that cluster's locks.
 - A cluster that never ran this release has left neither deletion marks nor holds. Its receipts still count.
 - Marks compare times. If one history undrops a table that another purges, a hold does not keep its files. The table is then refused, and not served.

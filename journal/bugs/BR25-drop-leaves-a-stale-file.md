@@ -23,4 +23,8 @@ and a second later the newest file had exactly the acknowledged snapshots, 241 t
 **Still open.** A tool that lists the folder of a table which is still in the catalog misses the last appends. The catalog hears nothing of such a read. The only
 exact fix is a whole file before each append's reply, which is `waybill.full-metadata-log.enabled`, and costs each append the whole history. If that tool registers the file here, it is refused.
 
+That switch was tried as the fix, on one table in memory. The 2,000th, 4,000th and 6,000th append wrote files of 110, 216 and 322 KB, and all together 977 MB, against 5 KB without it.
+At 54 bytes a snapshot, a table with 60 commits a second would write 700 MB a second after an hour. After about ten hours its history fits in no file, so its appends would have to be refused,
+and a table with a window shows only part of its history anyway. A file that is written later, or only for quiet tables, leaves the wrong answer possible. So the switch stays off.
+
 **Cost.** Long histories were not measured. A plain drop may write one file of the whole history. It gets 503 while storage fails that write, and 413 if the history fits in no file, unless it has `accept-loss=true`.

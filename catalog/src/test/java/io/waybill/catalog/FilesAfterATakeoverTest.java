@@ -14,7 +14,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster serves no table whose files another cluster has deleted since it was searched. */
 class FilesAfterATakeoverTest extends OnASharedWarehouse {
@@ -49,16 +48,18 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         await().untilAsserted(() -> assertLacksAFile(drill.load()));
     }
 
-    @Test
-    void aClusterThatComesBackSearchesBeforeItServes() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterThatComesBackSearchesBeforeItServes(boolean successorIsOfTheLastRelease) {
         Cluster old = warehouse.found(LONG);
-        old.stop();
-        Cluster successor =
-                warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
-        successor.takeOver(false);
+        Cluster successor = successorOf(old);
         successor.overwrite();
         successor.collect();
         successor.stop();
+        if (successorIsOfTheLastRelease) {
+            warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
+            warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
+        }
 
         old.comeBack();
         assertLacksAFile(old.load());
@@ -124,24 +125,11 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A cluster learns that it was replaced only from marks that 60f72f1d does not write",
-            withExceptions = AssertionError.class)
-    void aClusterThatTheLastReleaseReplacedSearchesBeforeItServes() {
-        Cluster old = warehouse.found(LONG);
+    private Cluster successorOf(Cluster old) {
         old.stop();
         Cluster successor =
                 warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
         successor.takeOver(false);
-        successor.overwrite();
-        successor.collect();
-        successor.stop();
-        warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
-        warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
-
-        old.comeBack();
-
-        assertLacksAFile(old.load());
+        return successor;
     }
 }

@@ -58,11 +58,7 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     @Test
     void aClusterThatComesBackRefusesItsSuccessorsKeys() {
         Cluster old = warehouse.found(LONG);
-        old.stop();
-        Cluster successor =
-                warehouse.restore(null, null, Fencing.IF_STOPPED, LONG).start();
-        List<Request> lost = landOn(successor);
-        successor.stop();
+        List<Request> lost = landOnASuccessorOf(old);
 
         old.comeBack();
 
@@ -79,6 +75,29 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
 
         assertThat(landOn(old)).map(request -> next.send(request).status()).containsOnly(422);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a takeover, 60f72f1d leaves only the marks that a drill leaves too",
+            withExceptions = AssertionError.class)
+    void aClusterThatTheLastReleaseOnlyFencedRefusesItsSuccessorsKeys() {
+        Cluster old = warehouse.found(LONG);
+        List<Request> lost = landOnASuccessorOf(old);
+        warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
+
+        old.comeBack();
+
+        assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+    }
+
+    private List<Request> landOnASuccessorOf(Cluster old) {
+        old.stop();
+        Cluster successor =
+                warehouse.restore(null, null, Fencing.IF_STOPPED, LONG).start();
+        List<Request> landed = landOn(successor);
+        successor.stop();
+        return landed;
     }
 
     /** One key has a time that the ledger's has certainly not passed, and one is dated far ahead. */

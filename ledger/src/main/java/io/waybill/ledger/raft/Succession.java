@@ -19,6 +19,7 @@ import io.waybill.ledger.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -147,21 +148,19 @@ final class Succession {
     /** A cluster that runs though it has a new successor is back because the operator has undone that. */
     private void settle(Ledger ledger) {
         List<String> replacements = fence.replacements();
-        byte[] covered = Gap.prefix()
-                .tag('s')
-                .fixed(cluster.getAsLong())
-                .text(String.join("", replacements))
-                .pack();
-        if (!replacements.isEmpty() && number(covered) == 0) {
+        // A node that has served without a break would have seen a notice.
+        OptionalLong holder = settled ? OptionalLong.empty() : fence.otherHolder();
+        if (!uncovered(replacements, holder).isEmpty()) {
             settled = false;
             long back = currentMillis(ledger);
-            if (number(covered) == 0) { // Otherwise this node had only lagged.
+            List<byte[]> uncovered = uncovered(replacements, holder);
+            if (!uncovered.isEmpty()) { // Otherwise this node had only lagged.
                 // Storage's last word may be from before the notice.
                 config.clock().sleep(TakeoverFence.CHANGES_LAST);
                 fence.requireNotReplaced();
                 List<Edit> edits = inheritance();
                 edits.add(put(OTHERS_MARKS, hashOfOthersMarks()));
-                edits.add(put(covered, back));
+                uncovered.forEach(row -> edits.add(put(row, back)));
                 widenGap(
                         ledger,
                         gap -> gap.endingAt(back).losingKeysUntil(back + TakeoverFence.CHANGES_LAST.toMillis()),
@@ -169,6 +168,30 @@ final class Succession {
             }
         }
         settled = true;
+    }
+
+    /**
+     * The missing rows that would say that the gap covers this cluster's successors. Release 60f72f1d lists none. Once its notice is
+     * deleted, its takeover shows only in that a warehouse which this cluster held is another's.
+     */
+    private List<byte[]> uncovered(List<String> replacements, OptionalLong otherHolder) {
+        List<byte[]> rows = new ArrayList<>();
+        if (!replacements.isEmpty()) {
+            rows.add(Gap.prefix()
+                    .tag('s')
+                    .fixed(cluster.getAsLong())
+                    .text(String.join("", replacements))
+                    .pack());
+        }
+        if (store.restoredAtMillis() == 0 || Takeover.isRecorded(store.rows(), store.restoredAtMillis())) {
+            otherHolder.ifPresent(holder -> rows.add(Gap.prefix()
+                    .tag('o')
+                    .fixed(cluster.getAsLong())
+                    .fixed(holder)
+                    .pack()));
+        }
+        rows.removeIf(row -> number(row) != 0);
+        return rows;
     }
 
     private void watchDeletions(Ledger ledger) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -207,6 +208,13 @@ final class TakeoverFence implements Restore.Clusters {
     /** Asks storage for each time that this cluster has been replaced, whether or not that was undone. */
     List<String> replacements() {
         return listedSuccessorsIn(storage, DataDirectory.name(cluster.getAsLong()));
+    }
+
+    /** Asks storage for the other cluster that took the warehouse over last, if one did. */
+    OptionalLong otherHolder() {
+        return storage.readNumber(HOLDER).stream()
+                .filter(holder -> holder != cluster.getAsLong())
+                .findAny();
     }
 
     /** While a location does not answer, the last word stands, unless another has worse news. */

@@ -81,6 +81,7 @@ class RefusalTest {
             Path foreign = Files.move(cluster.directory("n3"), root.resolve("foreign"));
             delete(cluster.directory("n1"));
             delete(cluster.directory("n2"));
+            cluster.marks.list("founded/").forEach(cluster.marks::delete);
             cluster.startAll().crash("n3");
             delete(cluster.directory("n3"));
             Files.move(foreign, cluster.directory("n3"));

@@ -18,9 +18,6 @@ class TroubledStartsTest {
     Path root;
 
     @Test
-    @ExpectedToFail(
-            value = "Empty disks begin a new cluster, whatever marks the warehouse has",
-            withExceptions = AssertionError.class)
     void emptiedDisksDoNotServeAnEmptyCatalogOverTheOldWarehouse() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 1).startAll()) {
             cluster.write("n1", "acknowledged");
@@ -37,11 +34,14 @@ class TroubledStartsTest {
             assertThat(refuses.getAsBoolean())
                     .as("It halts, or asks for a restore")
                     .isTrue();
+
+            cluster.crash("n1");
+            cluster.marks.list("founded/").forEach(cluster.marks::delete);
+            cluster.startAll().write("n1", "anew");
         }
     }
 
     @Test
-    @ExpectedToFail(value = "Every failure to open the log is taken for damage", withExceptions = AssertionError.class)
     void aWriteThatFailsWhileTheLogOpensSetsNothingAside() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             cluster.write("n1", "row");

@@ -1,5 +1,7 @@
 package io.waybill.ledger.raft.engine;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
@@ -10,14 +12,18 @@ import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.store.BackgroundWrites;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -61,6 +67,7 @@ final class DiskLog extends RocksDBLogStorage {
     private final Map<Long, LogEntry> tail = new ConcurrentHashMap<>();
 
     private final Deque<LogEntry> tailInOrder = new ArrayDeque<>();
+    private final String path;
     private final MachineClock clock;
     private final LogSyncs syncs;
     private final Consumer<String> halt;
@@ -68,6 +75,7 @@ final class DiskLog extends RocksDBLogStorage {
 
     DiskLog(String path, RaftOptions options, MachineClock clock, LogSyncs syncs, Consumer<String> halt) {
         super(path, options);
+        this.path = path;
         this.clock = clock;
         this.syncs = syncs;
         this.halt = halt;
@@ -76,14 +84,39 @@ final class DiskLog extends RocksDBLogStorage {
     /** JRaft takes a block that it cannot read for the end of the log, or of its changes of members. */
     @Override
     public boolean init(LogStorageOptions options) {
-        if (!super.init(options)) {
-            return false;
-        }
-        boolean whole = wasReadWhole(options);
-        if (!whole) {
+        if (super.init(options)) {
+            if (wasReadWhole(options)) {
+                return true;
+            }
             shutdown();
         }
-        return whole;
+        checkState(
+                !isIntact(),
+                "Cannot read or write the log in %s, though its files are intact. The lines logged before say why",
+                path);
+        return false;
+    }
+
+    /** JRaft does not say why its log did not open, and a write that failed is no reason to set the data aside. */
+    private boolean isIntact() {
+        List<ColumnFamilyHandle> handles = new ArrayList<>();
+        try (Options listing = new Options();
+                DBOptions options = new DBOptions();
+                ColumnFamilyOptions family = new ColumnFamilyOptions();
+                RocksDB log = RocksDB.openReadOnly(
+                        options,
+                        path,
+                        RocksDB.listColumnFamilies(listing, path).stream()
+                                .map(name -> new ColumnFamilyDescriptor(name, family))
+                                .toList(),
+                        handles)) {
+            handles.forEach(ColumnFamilyHandle::close);
+            log.verifyChecksum();
+            return true;
+        } catch (RocksDBException | IllegalArgumentException e) { // The second, if no family could be listed.
+            LOG.error("Cannot read the log", e);
+            return false;
+        }
     }
 
     private boolean wasReadWhole(LogStorageOptions options) {

@@ -117,6 +117,10 @@ public final class Marks {
                     Stream.concat(some.stream(), more.stream()).distinct().toList(),
             List.of());
 
+    private final Slot<Long> founding = new Slot<>(this::foundingName, (cluster, out) -> out.fixed(cluster));
+    private final Reading<Boolean> storedFounding =
+            new Reading<>(location -> location.read(foundingName()) != null, Boolean::logicalOr, false);
+
     public Marks(RaftConfig config, DataDirectory directory) {
         this.config = config;
         this.directory = directory;
@@ -205,7 +209,13 @@ public final class Marks {
         return storedMembers.read();
     }
 
-    /** The same as storage has them now. Waits for it, and throws if it does not answer. */
+    /** Whether a cluster with these founders has held data, or null while that is unknown. */
+    @Nullable
+    Boolean wasFounded() {
+        return storedFounding.read();
+    }
+
+    /** The last recorded members, as storage has them now. Waits for it, and throws if it does not answer. */
     List<Member> latestMembers() {
         return storedMembers.fetch();
     }
@@ -260,6 +270,7 @@ public final class Marks {
             }
             var _ = members.write(present);
         }
+        var _ = founding.write(directory.cluster());
         return progress.write(own());
     }
 
@@ -338,9 +349,17 @@ public final class Marks {
     }
 
     private String membersName() {
+        return "voters/" + hashOfFounders();
+    }
+
+    String foundingName() {
+        return "founded/" + hashOfFounders();
+    }
+
+    private String hashOfFounders() {
         String founders =
                 config.founders().stream().map(Member::toString).sorted().collect(joining(","));
-        return "voters/" + Hashing.murmur3_128().hashString(founders, UTF_8);
+        return Hashing.murmur3_128().hashString(founders, UTF_8).toString();
     }
 
     private void complain(RuntimeException failure) {

@@ -169,22 +169,28 @@ public final class Surveyor {
     }
 
     /**
-     * An empty node joins the cluster that its peers name. A new one begins only if every founder is empty, and no
-     * other node is on record as having joined them.
+     * An empty node joins the cluster that its peers name. A new one begins only if every founder is empty, and storage
+     * has no record of a cluster of theirs.
      */
     private void findCluster(Survey survey) {
         List<Long> named = clustersOf(survey, _ -> true);
         List<Member> later = marks.laterMembers();
+        Boolean wasFounded = marks.wasFounded();
         if (named.size() == 1) {
             directory.join(named.getFirst());
         } else if (!named.isEmpty()) {
             guard.doubt("Its disk is empty, and the other nodes belong to different clusters");
         } else if (!survey.silent(config.founders()).isEmpty()) {
             guard.doubt("Its disk is empty, so it waits to hear from " + survey.silent(config.founders()));
-        } else if (later == null) {
+        } else if (later == null || wasFounded == null) {
             guard.doubt("Its disk is empty, and storage has not yet said whether its cluster exists");
         } else if (!later.isEmpty()) {
             guard.doubt("Its disk is empty, but storage says that its cluster lives on as " + later);
+        } else if (wasFounded) {
+            guard.doubt(
+                    "Every founder's disk is empty, but their cluster has held data. Mount the disks, or restore the archive or a backup."
+                            + " To begin an empty catalog instead, delete _waybill/marks/" + marks.foundingName()
+                            + " in the warehouse and restart the nodes");
         } else if (Collections.min(config.founders(), comparing(Member::id)).equals(config.self())) {
             directory.join(DataDirectory.newCluster());
         }
