@@ -3,6 +3,7 @@
 - **Found by** a tester, a model, at 60f72f1d.
 - **Showed:** an appender merged another writer's manifest into its own, and left that entry ADDED under the other snapshot's id. An incremental scan over both planned the file twice. A full scan was right.
 - **Cause:** the digest in `KeptFiles` leaves out an entry's status and snapshot id.
-- **Open,** rank 2.
-- **Suggested fix, untried:** require EXISTING of every kept entry.
+- **Fix:** `Delta.mislabelled` counts such an entry, so the catalog copies the manifest with the file as EXISTING, whoever wrote it. An appender gets a refusal instead, since it could choose a manifest that cannot be copied.
+- **Not chosen:** requiring EXISTING only of appenders, which leaves the wrong read to any other careless writer. Refusing every writer, which would ban such a library's merges.
+- **Left:** a manifest that the catalog cannot copy faithfully lands as it is, if its writer has `write`.
 - **Test:** `UnseenLossesTest.aKeptEntryThatSaysAddedIsNotReadTwice`.

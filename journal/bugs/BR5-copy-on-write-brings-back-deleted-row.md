@@ -11,5 +11,23 @@
 - **Test:** `CopiedRowsTest`. `ValidatedRacesTest` now compares with a reference that has the same hole mended.
 - **Cost:** more statements fail their validation beside a sink. A delete counts if it is in the file's partition and its bounds do not rule the file out.
   The client reads the rivals' delete manifests a second time. Neither was measured.
-- **Left:** stock clients, in `aStockClientBringsNoRowBack`. They build on the newest snapshot and do not say which one they read, so the
-  request is that of a statement which saw the delete. Only the rows in its new files differ. Refusing both would ban copy-on-write beside any equality delete.
+
+## Stock clients
+
+They build on the newest snapshot and do not say which one they read, so the request is that of a statement which saw the delete.
+
+- **Fixed in part:** `UnseenDeletes` asks storage when the statement's files were written. If one is older than the list of a snapshot whose equality delete reaches a removed file, the statement cannot have seen
+  that delete, and is refused. `aStockClientBringsNoRowBack` failed before.
+- **Cost:** a stock Java overwrite reads the delete manifests that are newer than the files it removes. If an equality delete reaches one, it lists up to 65 files. Neither was timed.
+  An overwrite with fresh rows is refused too, if they were written before such a delete and it removes no later file.
+- **Open:** a delete that lands between the statement's read and the end of its first file, in `aStockClientBringsNoRowBackThatIsDeletedBeforeItHasWrittenAFile`. For a statement with one wave of tasks, that is most of its run.
+  Its request, its manifests and its files' times then equal those of a sound statement. Only the rows differ.
+
+| Option for the rest | Verdict |
+| --- | --- |
+| Refuse any stock overwrite of a file that an equality delete reaches | Bans a plain UPDATE after an upsert |
+| Compare counts of rows | An equality delete may match no row, and the statement may delete or insert any number |
+| Strip the bounds from equality deletes, so that no filter excludes them | Every read would then apply every delete of its partition |
+| Look for the deleted keys in the new files | A commit would read all of its data, and a MERGE may rightly insert such a key |
+
+None of the four was built.

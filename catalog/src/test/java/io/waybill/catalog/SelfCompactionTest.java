@@ -180,9 +180,28 @@ class SelfCompactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            "The library validates the step only from its own transaction on, and the request does not show that")
     void aRetriedTransactionsOverwriteBringsBackNoRowsThatARivalDeleted() {
+        Transaction transaction = appendAndOverwrite();
+        deleteOlderRows(2, false);
+
+        assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("Commit it by itself");
+        Lake.assertHolds(table, older);
+    }
+
+    @Test
+    void aRetriedTransactionsOverwriteLandsBesideDeletesOfOtherFiles() {
+        Transaction transaction = appendAndOverwrite();
+        DataFile other = catalog.newFile(1);
+        table.newRowDelta()
+                .addRows(other)
+                .addDeletes(catalog.newDeletes(other, false, 2))
+                .addDeletes(catalog.newDeletes(other, true, 2))
+                .commit();
+
+        assertLands(false, transaction, compacted, 0);
+    }
+
+    private Transaction appendAndOverwrite() {
         Transaction transaction = begin(2, false);
         transaction.newFastAppend().appendFile(rows).commit();
         transaction
@@ -192,9 +211,7 @@ class SelfCompactionTest {
                 .validateFromSnapshot(transaction.table().currentSnapshot().snapshotId())
                 .validateNoConflictingDeletes()
                 .commit();
-        deleteOlderRows(2, false);
-
-        assertThatThrownBy(transaction::commitTransaction).isInstanceOf(RuntimeException.class);
+        return transaction;
     }
 
     private Transaction appendAndCompact(int format, DataFile input) {

@@ -24,7 +24,6 @@ class UnseenLossesTest extends OnOneTable {
     private final long base = land(Prepared.append(table, old)).snapshot().snapshotId();
 
     @Test
-    @ExpectedToFail(value = "The check of kept files ignores an entry's status", withExceptions = AssertionError.class)
     void aKeptEntryThatSaysAddedIsNotReadTwice() {
         table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
         land(Prepared.append(table, rows));
@@ -32,9 +31,8 @@ class UnseenLossesTest extends OnOneTable {
                 table, draft -> draft.newAppend().appendFile(file(table)).commit());
         markAsAdded(merging, table.currentSnapshot().snapshotId());
 
-        commit(merging);
+        land(merging);
 
-        table.refresh();
         assertThat(table.newIncrementalAppendScan().fromSnapshotExclusive(base).planFiles())
                 .extracting(task -> task.file().location())
                 .containsOnlyOnce(rows.location());

@@ -61,12 +61,41 @@ class CopiedRowsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail("Its request is that of a statement which read the table after the delete")
     void aStockClientBringsNoRowBack() {
         OverwriteFiles update = update(stock.loadTable(name));
         delete(1);
 
         assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+    }
+
+    @Test
+    void aStockClientCopiesTheRowsThatAnEarlierDeleteHasLeft() {
+        delete(1);
+        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
+
+        update(stock.loadTable(name)).commit();
+
+        Lake.assertHolds(observed, copy);
+    }
+
+    @Test
+    void aStockClientLandsBesideADeleteOfAnotherFilesRow() {
+        OverwriteFiles update = update(stock.loadTable(name));
+        delete(4);
+
+        update.commit();
+
+        Lake.assertHolds(observed, copy);
+    }
+
+    @Test
+    @ExpectedToFail("Its request and its files' times are those of a statement which read the table after the delete")
+    void aStockClientBringsNoRowBackThatIsDeletedBeforeItHasWrittenAFile() {
+        Table read = stock.loadTable(name);
+        delete(1);
+        copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
+
+        assertThatThrownBy(update(read)::commit).hasMessageContaining("found new delete");
     }
 
     private Runnable prepare(Route route) {

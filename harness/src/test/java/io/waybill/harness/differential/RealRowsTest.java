@@ -133,7 +133,8 @@ class RealRowsTest extends OnADirectory {
         for (int round = 0; round < ROUNDS; round++) {
             List<Kind> rivals = new ArrayList<>(List.of(any(kinds), any(kinds)));
             if (round == widening) {
-                rivals.addFirst(Kind.WIDEN);
+                // Only a wide row shows whether the overtaken statement's schema reads its parent's.
+                rivals.addAll(0, List.of(Kind.WIDEN, Kind.APPEND));
             }
             if (round == evolution) {
                 rivals.addFirst(Kind.NEW_SPEC);

@@ -207,6 +207,7 @@ public final class StandardCommit implements Change {
             for (SentSnapshot snapshot : sent.values()) {
                 if (snapshot.sent().keyId() == null) {
                     snapshot.prepare(likelyBase, parentInRequest(snapshot));
+                    requireInformedCopy(snapshot, likelyBase);
                 }
             }
             statisticsExist.get();
@@ -221,6 +222,12 @@ public final class StandardCommit implements Change {
     @Override
     public Stream<String> knownFiles() {
         return sent.values().stream().flatMap(snapshot -> snapshot.knownFiles(sent.keySet()));
+    }
+
+    private void requireInformedCopy(SentSnapshot snapshot, Draft draft) {
+        if (sender.overlooksDeletes() && !draft.isNew()) {
+            snapshot.requireInformedCopy(draft, parentInRequest(snapshot));
+        }
     }
 
     private Stream<FileEntry> newFilesWithColumns() {
@@ -288,6 +295,7 @@ public final class StandardCommit implements Change {
                 if (validation != null && !overtaken.isEmpty()) {
                     validation.require(draft);
                 }
+                requireInformedCopy(snapshot, draft);
                 placement.add(snapshot, applier.formatVersion());
                 if (territory != null) {
                     // Again, since storage may have changed, and the next snapshot takes its directories for the

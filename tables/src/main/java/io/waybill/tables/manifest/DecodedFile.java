@@ -71,7 +71,7 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
     }
 
     /** About how much memory it takes. */
-    long heapBytes() {
+    public long heapBytes() {
         return heapBytes(fields);
     }
 

@@ -22,6 +22,11 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
         return library.startsWith(JAVA);
     }
 
+    /** See {@link io.waybill.tables.commit.validation.UnseenDeletes}. Waybill's client finds those itself. */
+    public boolean overlooksDeletes() {
+        return library.startsWith(JAVA);
+    }
+
     /** From 1.10 on, its expiry looks for live files if the history has a gap. Before that a gap misleads it. */
     public boolean cleansUpBrokenChains() {
         return library.startsWith(JAVA) && !cleansUpByRefs();

@@ -187,16 +187,20 @@ public record Delta(
     }
 
     /**
-     * Its manifests that mark a file which it removes with another snapshot's id, as PyIceberg's and Paimon's do. Iceberg's
-     * validations pass over such an entry, so a rival's delete would land though its file has gone.
+     * Its manifests that give another snapshot's id to a change. PyIceberg and Paimon do so for a file that they remove.
+     * Iceberg's validations pass over that entry, so a rival's delete would land though its file has gone. And if a kept
+     * file stays marked as added, an incremental read finds it twice.
      */
     public List<Contents> mislabelled() {
         Set<String> gone = identities(removed);
+        Set<String> gained = identities(added);
+        Predicate<FileEntry> claimsAChange = file -> file.isLive()
+                ? file.wasAddedBy(file.snapshotId()) && !gained.contains(file.identity())
+                : gone.contains(file.identity());
         return created.stream()
                 .filter(own -> own.manifest().snapshotId() == snapshot.id())
                 .filter(own -> own.entries().stream()
-                        .anyMatch(file ->
-                                !file.isLive() && file.snapshotId() != snapshot.id() && gone.contains(file.identity())))
+                        .anyMatch(file -> file.snapshotId() != snapshot.id() && claimsAChange.test(file)))
                 .toList();
     }
 

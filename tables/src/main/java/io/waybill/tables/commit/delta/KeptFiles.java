@@ -65,6 +65,10 @@ final class KeptFiles {
                 }
             });
         }
+        // The catalog relabels only the manifests that it can copy.
+        if (!delta.mislabelled().isEmpty()) {
+            throw AppendOnly.refusal("marks a file that it keeps as added");
+        }
     }
 
     private static long deleteFilesIn(List<Manifest> list) {

@@ -17,6 +17,7 @@ import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.Summaries;
 import io.waybill.tables.commit.validation.DeleteReach;
+import io.waybill.tables.commit.validation.UnseenDeletes;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
@@ -62,6 +63,9 @@ public final class SentSnapshot {
 
     /** The last inspection that passed {@link #requireOnlyNewData}. */
     private @Nullable Once<Delta> onlyAddsData;
+
+    /** The last inspection that passed {@link #requireInformedCopy}. */
+    private @Nullable Once<Delta> sawDeletes;
 
     /** Whether the catalog keeps a delete file that an earlier snapshot of the request drops. */
     private boolean missesDeletes;
@@ -289,6 +293,23 @@ public final class SentSnapshot {
     private void requireNoUnseenDeletes(Delta read, Definition table, @Nullable SentSnapshot parentInRequest) {
         if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
             RebaseRules.requireNoUnseenDeletes(table, read, parentInRequest::deltasSoFar, manifests);
+        }
+    }
+
+    /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
+    public void requireInformedCopy(Draft draft, @Nullable SentSnapshot parentInRequest) {
+        if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
+            return;
+        }
+        Delta read = inspect(draft.lineage(), parentInRequest);
+        if (!Objects.equals(delta, sawDeletes) && UnseenDeletes.mayCopyRows(read)) {
+            var unseen = new UnseenDeletes(read, deltasSoFar().getLast().parentList(), draft.definition(), manifests);
+            if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
+                unseen.requireNone();
+            } else {
+                unseen.requireNoneAfterItsFiles(draft.lineage());
+            }
+            sawDeletes = delta;
         }
     }
 

@@ -1,0 +1,164 @@
+package io.waybill.tables.commit.validation;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNullElse;
+
+import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.files.CriticalSection;
+import io.waybill.tables.manifest.DecodedFile;
+import io.waybill.tables.manifest.FileEntry;
+import io.waybill.tables.manifest.Manifest;
+import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.io.FileInfo;
+
+/**
+ * A copy of a file's rows is too new for the file's deletes to reach, so it brings back the rows of any delete that its
+ * writer did not see. Iceberg's Java library overlooks some, and its request does not say which snapshot it read. This
+ * judges such a snapshot by what else there is to go by.
+ */
+public final class UnseenDeletes {
+    /** Each takes a request to storage. An engine lists its first tasks' files first. */
+    private static final int MAX_DATED_FILES = 64;
+
+    private final Delta delta;
+    private final List<Manifest> base;
+    private final Definition table;
+    private final Manifests manifests;
+
+    /** @param base the list of the snapshot that its request builds on */
+    public UnseenDeletes(Delta delta, List<Manifest> base, Definition table, Manifests manifests) {
+        this.delta = delta;
+        this.base = base;
+        this.table = table;
+        this.manifests = manifests;
+    }
+
+    /** Leaves out a compaction whose files keep an old sequence number, since later deletes still reach those. */
+    public static boolean mayCopyRows(Delta delta) {
+        return delta.removed().stream().anyMatch(FileEntry::isData)
+                && FileGuard.carriesRowsOver(delta.snapshot())
+                && delta.added().stream()
+                        .anyMatch(file -> file.isData()
+                                && file.effectiveSequenceNumber()
+                                        >= delta.snapshot().sequenceNumber());
+    }
+
+    /**
+     * For a retried transaction's later step. If it validates from an earlier step, it finds no rival at all, and nothing
+     * says where its first try stood.
+     */
+    public void requireNone() {
+        long oldest = delta.removed().stream()
+                .filter(FileEntry::isData)
+                .mapToLong(FileEntry::effectiveSequenceNumber)
+                .min()
+                .orElseThrow();
+        newestOf(_ -> true, oldest).ifPresent(deletes -> {
+            throw Refusal.failedValidation(
+                    "Snapshot %d rewrites files in a retried transaction, and may have missed the deletes in %s. Commit it by itself"
+                            .formatted(delta.snapshot().id(), deletes.path()));
+        });
+    }
+
+    /**
+     * An overwrite looks only for equality deletes of the rows that its filter matches. It cannot have seen one that was
+     * committed after any of its own files was written. Both times are storage's, so no two clocks need agree.
+     */
+    public void requireNoneAfterItsFiles(Lineage lineage) {
+        if (delta.snapshot().is(DataOperations.REPLACE)) {
+            return;
+        }
+        // Its writer knew of each file that it removes, and so of all that came before.
+        long seen = delta.removed().stream()
+                .filter(FileEntry::isData)
+                .mapToLong(file -> requireNonNullElse(file.fileSequenceNumber(), file.effectiveSequenceNumber()))
+                .max()
+                .orElseThrow();
+        // Manifests that only their own library decodes prove nothing.
+        for (FileEntry deletes : Refusal.orNone(
+                () -> newestOf(FileEntry::deletesByEquality, seen + 1).stream().toList())) {
+            SnapshotInfo deleter = lineage.snapshot(deletes.snapshotId());
+            long deletedAt = writtenAt(deleter == null ? deletes.path() : deleter.manifestList())
+                    .orElse(Long.MIN_VALUE);
+            List<FileEntry> copies =
+                    delta.added().stream().limit(MAX_DATED_FILES).toList();
+            if (manifests.warehouse().parallel().map(copies, it -> writtenAt(it.path())).stream()
+                    .flatMap(Optional::stream)
+                    .anyMatch(copiedAt -> copiedAt < deletedAt)) {
+                throw Refusal.failedValidation(
+                        "Cannot commit, found new delete for replaced data files: %s is newer than the files that replace them. Write the rows again"
+                                .formatted(deletes.path()));
+            }
+        }
+    }
+
+    /** Among the base's delete files from a sequence number on that pass a test and may reach a removed file. */
+    private Optional<FileEntry> newestOf(Predicate<FileEntry> test, long oldest) {
+        List<Manifest> suspects = base.stream()
+                .filter(it -> !it.isData() && it.hasLiveFiles() && it.sequenceNumber() >= oldest)
+                .toList();
+        if (suspects.isEmpty()) {
+            return Optional.empty();
+        }
+        Predicate<FileEntry> wanted = test.and(file -> file.isLive() && file.effectiveSequenceNumber() >= oldest);
+        return Doubt.unlessRead(() -> {
+            DeleteTargets removed = new DeleteTargets(table.metadata(), removedFiles());
+            return manifests
+                    .warehouse()
+                    .parallel()
+                    .map(suspects, it -> Reservation.apart(() -> newestIn(it, wanted, removed)))
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .max(comparingLong(FileEntry::effectiveSequenceNumber));
+        });
+    }
+
+    private Optional<FileEntry> newestIn(Manifest manifest, Predicate<FileEntry> wanted, DeleteTargets removed) {
+        List<FileEntry> reaching = new ArrayList<>();
+        DecodedFile.forEach(table, manifest, manifests.open(manifest), wanted, (entry, file) -> {
+            if (removed.areReachedBy((DeleteFile) file)) {
+                reaching.add(entry);
+            }
+        });
+        return reaching.stream().max(comparingLong(FileEntry::effectiveSequenceNumber));
+    }
+
+    private List<ContentFile<?>> removedFiles() {
+        Set<String> removed = Delta.identities(delta.removed());
+        List<ContentFile<?>> files = new ArrayList<>();
+        delta.dropped().stream()
+                .filter(Manifest::isData)
+                .forEach(it -> DecodedFile.forEach(
+                        table,
+                        it,
+                        manifests.open(it),
+                        entry -> entry.isLive() && removed.contains(entry.identity()),
+                        (_, file) -> {
+                            Reservation.take(((DecodedFile<?>) file).heapBytes());
+                            files.add(file);
+                        }));
+        return files;
+    }
+
+    /** Empty if the FileIO does not list it. */
+    private Optional<Long> writtenAt(String location) {
+        CriticalSection.leave();
+        return Doubt.unlessRead(() -> manifests.warehouse().listAll(location).findFirst())
+                .filter(file -> file.location().equals(location))
+                .map(FileInfo::createdAtMillis);
+    }
+}
