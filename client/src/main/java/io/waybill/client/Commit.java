@@ -129,6 +129,16 @@ public final class Commit {
         return exposed && summary.isEmpty();
     }
 
+    /** Whether the application may rely on it to stop a rerun, by its writer's number or by a key that it has saved. */
+    boolean guardsReruns() {
+        return exposed && (!summary.isEmpty() || shared || handedOut);
+    }
+
+    /** Whether it stops the reruns that another would. */
+    boolean standsFor(Commit other) {
+        return other.summary.isEmpty() ? key.get().equals(other.key.get()) : summary.equals(other.summary);
+    }
+
     Map<String, String> summary() {
         return summary;
     }
@@ -160,6 +170,7 @@ public final class Commit {
     boolean run(Sender sender, Intent intent, Runnable work) {
         // Iceberg would clean up after a failed build, and delete the manifests of the one that landed.
         requireNotLanded();
+        Intent before = this.intent;
         this.intent = intent;
         intent.close();
         boolean finished = false;
@@ -176,6 +187,8 @@ public final class Commit {
             }
         } finally {
             behind = true;
+            // An intent holds its updates, which StagedUpdates could then never forget.
+            this.intent = before;
         }
         if (hasLanded() && secondHand) {
             requireSameChange(sender, intent);

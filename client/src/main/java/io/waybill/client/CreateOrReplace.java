@@ -23,11 +23,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class CreateOrReplace extends TransactionGuard implements Intercepted.Interceptor {
     private final TableOperations stock;
+
+    /** The table as the transaction found it, or null for a create. */
+    private final @Nullable TableMetadata replaced;
+
     private final StepDigests writes = new StepDigests();
     private @Nullable UUID unanswered;
 
     private CreateOrReplace(TableOperations stock) {
         this.stock = stock;
+        replaced = stock.current();
     }
 
     /** The same create or replace, safe to commit again. */
@@ -85,7 +90,11 @@ final class CreateOrReplace extends TransactionGuard implements Intercepted.Inte
     private @Nullable Object send(Supplier<@Nullable Object> proceed) {
         UUID key = unanswered != null ? unanswered : Commit.create().key();
         try {
-            return RestAdapter.under(key, unanswered != null, proceed);
+            return RestAdapter.under(
+                    key,
+                    unanswered != null,
+                    change -> replaced == null ? change : RemovedRefs.assertedInReplace(change, replaced.refs()),
+                    proceed);
         } catch (CommitStateUnknownException e) {
             unanswered = key;
             throw e;

@@ -3,18 +3,13 @@ package io.waybill.client;
 import io.waybill.client.transport.Call;
 import io.waybill.protocol.ClientSettings;
 import io.waybill.protocol.Ownership;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.MetadataUpdate;
-import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.UpdateRequirement;
-import org.apache.iceberg.UpdateRequirement.AssertRefSnapshotID;
 import org.apache.iceberg.UpdateRequirements;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.LocationProvider;
@@ -120,23 +115,10 @@ record Operations(
         committer.commit(base, metadata);
     }
 
-    /** Iceberg asserts no ref that it removes, so renaming a branch would discard a commit that has just landed on it. */
     private static UpdateTableRequest change(RemoteTable table, View view, TableMetadata base, TableMetadata next) {
         List<MetadataUpdate> updates = view.updates(base, next);
-        List<UpdateRequirement> requirements = new ArrayList<>(UpdateRequirements.forUpdateTable(base, updates));
-        Set<String> asserted = new HashSet<>();
-        for (UpdateRequirement requirement : requirements) {
-            if (requirement instanceof AssertRefSnapshotID ref) {
-                asserted.add(ref.refName());
-            }
-        }
-        for (MetadataUpdate update : updates) {
-            if (update instanceof MetadataUpdate.RemoveSnapshotRef removal && asserted.add(removal.name())) {
-                SnapshotRef ref = base.ref(removal.name());
-                requirements.add(new AssertRefSnapshotID(removal.name(), ref == null ? null : ref.snapshotId()));
-            }
-        }
-        return UpdateTableRequest.create(table.name, requirements, updates);
+        List<UpdateRequirement> requirements = UpdateRequirements.forUpdateTable(base, updates);
+        return RemovedRefs.asserted(UpdateTableRequest.create(table.name, requirements, updates), base.refs());
     }
 
     /** The catalog lets only a client that sees past a window expire snapshots. Iceberg's releases differ in these classes. */

@@ -140,6 +140,7 @@ final class TransactionOperations implements TableOperations {
         List<MetadataUpdate> added = List.copyOf(all.subList(Math.min(updatesSeen, all.size()), all.size()));
         updatesSeen = all.size();
         intent.noteOwn(added);
+        StagedUpdates.note(added, commit, current());
         addsFiles |= added.stream()
                 .anyMatch(update -> update instanceof MetadataUpdate.AddSnapshot add
                         && add.snapshot().summary() != null

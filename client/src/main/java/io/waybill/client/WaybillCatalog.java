@@ -109,9 +109,10 @@ public final class WaybillCatalog extends RESTCatalog {
     private void commitAll(@Nullable Commit given, List<TableCommit> changes) {
         List<UpdateTableRequest> requests = changes.stream()
                 .map(change -> UpdateTableRequest.create(change.identifier(), change.requirements(), change.updates()))
+                .map(StagedUpdates::assertingRemovals)
                 .toList();
         List<Long> added = Operations.snapshotsAddedBy(requests);
-        wiring.requests().run(given, requests, commit -> {
+        wiring.requests().run(StagedUpdates.commitOf(given, requests), requests, commit -> {
             commit.requireRoomForWriter(added);
             Call call = Operations.transaction(wiring.paths(), commit, requests).rebasing(false);
             commit.send(wiring.sender(), call, answer -> Outcome.ofHeaders(answer, added));

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.apache.iceberg.rest.BaseHTTPClient;
 import org.apache.iceberg.rest.HTTPHeaders;
 import org.apache.iceberg.rest.HTTPRequest;
@@ -19,6 +20,7 @@ import org.apache.iceberg.rest.ImmutableHTTPRequest;
 import org.apache.iceberg.rest.RESTClient;
 import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,7 @@ public final class RestAdapter extends BaseHTTPClient {
     /** Iceberg's catalog makes a new key for each request, and has no parameter for ours. */
     private static final ThreadLocal<Imposed> IMPOSED = new ThreadLocal<>();
 
-    private record Imposed(UUID key, boolean sentBefore) {}
+    private record Imposed(UUID key, boolean sentBefore, UnaryOperator<UpdateTableRequest> amend) {}
 
     private final Sender sender;
 
@@ -37,9 +39,10 @@ public final class RestAdapter extends BaseHTTPClient {
         this.sender = sender;
     }
 
-    /** Runs a call to Iceberg's catalog that sends one change, and gives that change this key. */
-    public static <T extends @Nullable Object> T under(UUID key, boolean sentBefore, Supplier<T> change) {
-        IMPOSED.set(new Imposed(key, sentBefore));
+    /** Runs a call to Iceberg's catalog that sends one change, and gives that change this key and these amendments. */
+    public static <T extends @Nullable Object> T under(
+            UUID key, boolean sentBefore, UnaryOperator<UpdateTableRequest> amend, Supplier<T> change) {
+        IMPOSED.set(new Imposed(key, sentBefore, amend));
         try {
             return change.get();
         } finally {
@@ -69,13 +72,14 @@ public final class RestAdapter extends BaseHTTPClient {
                     Headers.KEY, Keys.mint(System.currentTimeMillis(), RANDOM).toString());
             all.put(Headers.REBASE, "false");
         }
+        Imposed imposed = IMPOSED.get();
         return ImmutableHTTPRequest.builder()
                 .baseUri(sender.nodes().seeds().get(0))
                 .method(method)
                 .path(path)
                 .queryParameters(query == null ? Map.of() : query)
                 .headers(HTTPHeaders.of(all))
-                .body(body)
+                .body(imposed != null && body instanceof UpdateTableRequest change ? imposed.amend.apply(change) : body)
                 .build();
     }
 

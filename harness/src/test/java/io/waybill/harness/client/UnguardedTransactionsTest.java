@@ -17,25 +17,29 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Joint transactions and replacements lack guards that the client's other commits have. */
+/** Joint transactions and replacements have the guards that the client's other commits have. */
 class UnguardedTransactionsTest extends OnACluster {
     @Test
-    @ExpectedToFail(
-            value = "commitTransaction does not learn which Commit its steps were made under",
-            withExceptions = AssertionError.class)
     void jointStepsUnderAWritersNumberLandOnce() {
         landOnce(() -> Commit.create().asWriter("nightly", 41));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "commitTransaction does not learn which Commit its steps were made under",
-            withExceptions = AssertionError.class)
     void jointStepsUnderASavedKeyLandOnce() {
         UUID key = Commit.create().key();
         landOnce(() -> Commit.resume(key));
+    }
+
+    @Test
+    void jointStepsUnderAnotherNumberThanTheTransactionsAreRefused() {
+        WaybillCatalog job = client();
+        Transaction steps =
+                job.table(name).under(Commit.create().asWriter("nightly", 41)).newTransaction();
+        steps.newAppend().appendFile(file(observed)).commit();
+
+        assertThat(catchThrowable(() -> job.commitTransaction(Commit.create(), changesOf(steps))))
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     private void landOnce(Supplier<Commit> commit) {
@@ -46,21 +50,15 @@ class UnguardedTransactionsTest extends OnACluster {
             var _ = catchThrowable(() -> job.commitTransaction(changesOf(steps)));
         }
 
-        assertThat(stock.loadTable(name).snapshots()).hasSizeLessThan(2);
+        assertThat(stock.loadTable(name).snapshots()).hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "These two paths assert nothing about a branch that they remove",
-            withExceptions = AssertionError.class)
     void aJointTransactionThatRemovesABranchKeepsARivalsCommit() {
         keepsACommitThatItMissed(false);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "These two paths assert nothing about a branch that they remove",
-            withExceptions = AssertionError.class)
     void aReplacementThatRemovesABranchKeepsARivalsCommit() {
         keepsACommitThatItMissed(true);
     }
@@ -85,16 +83,15 @@ class UnguardedTransactionsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The next replacement discards the run, and a discarded run may land again",
-            withExceptions = AssertionError.class)
     void aLateRerunOfAReplacementLeavesTheNextOnesRows() {
         replace(41);
         DataFile newest = replace(42);
 
-        var _ = catchThrowable(() -> replace(41));
+        assertThat(catchThrowable(() -> replace(41))).hasMessageContaining("has a later one");
 
-        Lake.assertHolds(observed, newest);
+        assertThat(stock.loadTable(name).newScan().planFiles())
+                .extracting(task -> task.file().location())
+                .containsExactly(newest.location());
     }
 
     private List<TableCommit> changesOf(Transaction steps) {

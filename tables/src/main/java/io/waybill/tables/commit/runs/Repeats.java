@@ -436,6 +436,9 @@ public final class Repeats {
             }
         }
         rule.requireNewPicks(picked, principal);
+        if (moves.clears(addition.branch())) {
+            named.forEach(rule::requireLatest);
+        }
         named.forEach(run -> rule.requireNew(run, addition.summary()));
         SinkCheckpoints.requireNew(table, head, addition.summary());
         if (!supersedes) {

@@ -118,6 +118,13 @@ final class RunRule {
         }
     }
 
+    /** Refuses a run that would replace the branch, if that has a later one. This may be what discarded the run. */
+    void requireLatest(Run run) {
+        if (namesOf(run).stream().anyMatch(name -> runs.isOvertaken(name, headId))) {
+            throw Refusal.cannotTell(run.describe() + " would replace a branch that has a later one" + REMEDY);
+        }
+    }
+
     /** Refuses a writer's run if the branch may have its first snapshots, whose rows it would write again. */
     void requireNoPart(Run run) {
         if (run.kind() == Run.Kind.WRITER && !namesOf(run).stream().allMatch(this::surelyLacksParts)) {
