@@ -16,5 +16,4 @@
 - **Left:** stock PyIceberg. The catalog sees a sound removal of a file, and no filter.
 - **A hole in the first fix,** found by its tester, a model: `weight != 5` still dropped a whole file that Spark had written with a NaN. Our tests wrote their files with PyIceberg, which counts no NaNs.
   A comparison now stands beside "not NaN" also where the filter takes NaNs. `test_a_delete_spares_a_file_whose_writer_counted_its_nan` failed before.
-- **A second hole:** a required member of an optional struct can be null, but PyIceberg binds "not null" on it to true, so a delete by it emptied the table. No spelling of the filter gets past that, so such a delete
-  raises `ValueError` and says to make the member optional. `test_a_delete_by_a_required_member_of_an_optional_struct_is_refused` failed before.
+- **A second hole:** a required member of an optional struct can be null, but PyIceberg binds "not null" on it to true, so a delete by it emptied the table. Such a delete was refused at first, and [now works](python-refuses-sound-nested-delete.md).

@@ -87,20 +87,18 @@ def table_of_sizes(cluster: Cluster, name: str) -> Table:
     return table
 
 
-@pytest.mark.parametrize("condition", ["size.kg != 1", "size.kg is not null"])
-def test_a_delete_by_a_required_member_of_an_optional_struct_is_refused(
-    cluster: Cluster, name: str, condition: str
-) -> None:
-    table = table_of_sizes(cluster, name)
-
-    with pytest.raises(ValueError, match="Make it optional"):
-        table.delete(condition)
-
-    assert ids(table.refresh()) == [1, 2, 3]
-
-
-@pytest.mark.xfail(strict=True, raises=ValueError, reason="Every filter on such a member is refused")
-@pytest.mark.parametrize(("condition", "left"), [("size.kg = 1", [2, 3]), ("size.kg > 2", [1, 3])])
+@pytest.mark.parametrize(
+    ("condition", "left"),
+    [
+        ("size.kg = 1", [2, 3]),
+        ("size.kg > 2", [1, 3]),
+        ("size.kg > 0", [3]),
+        ("size.kg != 1", [1, 3]),
+        ("size.kg is not null", [3]),
+        ("size.kg is null", [1, 2]),
+        ("size.kg = 1 or id = 3", [2]),
+    ],
+)
 def test_a_delete_may_compare_a_required_member_of_an_optional_struct(
     cluster: Cluster, name: str, condition: str, left: list[int]
 ) -> None:

@@ -19,6 +19,7 @@ from pyiceberg.types import FixedType, IcebergType, PrimitiveType, StructType, U
 from pyiceberg.utils.config import Config
 
 from waybill.files import vet
+from waybill.rows import without_foreign_ids
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -44,6 +45,7 @@ def write_files(table: TableMetadata, io: FileIO, rows: pa.Table) -> list[DataFi
 
     if not isinstance(rows, pa.Table):
         raise ValueError(f"Expected PyArrow table, got: {rows}")
+    rows = without_foreign_ids(rows, table.schema())
     downcast = Config().get_bool(DOWNCAST_NS_TIMESTAMP_TO_US_ON_WRITE) or False
     _check_pyarrow_schema_compatible(table.schema(), rows.schema, downcast, table.format_version)
     files = list(_dataframe_to_data_files(table, rows, io)) if len(rows) else []

@@ -1,8 +1,13 @@
 """Filters on which PyIceberg's deletes cannot go wrong."""
 
+import math
+from typing import Any
+
 from pyiceberg.expressions import (
     And,
     BooleanExpression,
+    BoundReference,
+    EqualTo,
     IsNaN,
     IsNull,
     Not,
@@ -11,6 +16,7 @@ from pyiceberg.expressions import (
     NotNaN,
     NotNull,
     Or,
+    Reference,
     UnboundPredicate,
 )
 from pyiceberg.schema import Schema
@@ -38,10 +44,7 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
         takes_null = isinstance(test, IsNull)
         field = column.bind(schema, case_sensitive).ref().field
         if field.required and _has_optional_parent(schema, field.field_id):
-            raise ValueError(
-                f"Cannot delete by {schema.find_column_name(field.field_id)}: PyIceberg takes a required field for"
-                " never null, even inside an optional struct. Make it optional first"
-            )
+            column = _Nullable(str(schema.find_column_name(field.field_id)))
         if isinstance(field.field_type, FloatType | DoubleType):
             takes_nan = isinstance(part, NotEqualTo | NotIn | IsNaN | NotNull) != negated
             numbers = And(NotNaN(term=column), test)
@@ -49,6 +52,22 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
         return Or(IsNull(term=column), test) if takes_null else And(NotNull(term=column), test)
 
     return spell(rows, negated=False)
+
+
+def same_as(column: str, value: Any) -> BooleanExpression:
+    if value is None:
+        return IsNull(term=Reference(column))
+    if isinstance(value, float) and math.isnan(value):
+        return IsNaN(term=Reference(column))
+    return EqualTo(term=Reference(column), value=value)
+
+
+class _Nullable(Reference):
+    """A required member of an optional struct. PyIceberg takes it for never null, and would drop the test for that."""
+
+    def bind(self, schema: Schema, case_sensitive: bool = True) -> BoundReference:
+        bound = super().bind(schema, case_sensitive)
+        return BoundReference(bound.field.model_copy(update={"required": False}), bound.accessor)
 
 
 def _has_optional_parent(schema: Schema, field_id: int) -> bool:

@@ -9,9 +9,9 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TYPE_CHECKING, Any
 
-from pyiceberg.expressions import And, BooleanExpression, Not, Or
+from pyiceberg.expressions import AlwaysFalse, AlwaysTrue, And, BooleanExpression, Not, Or
 from pyiceberg.expressions.parser import parse
-from pyiceberg.manifest import ManifestEntry
+from pyiceberg.manifest import DataFileContent, ManifestContent, ManifestEntry
 from pyiceberg.table import CreateTableTransaction, StagedTable, Table, Transaction, UpsertResult
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import MAIN_BRANCH
@@ -37,11 +37,12 @@ from pyiceberg.table.update.snapshot import (
     _OverwriteFiles,
     _SnapshotProducer,
 )
-from pyiceberg.typedef import EMPTY_DICT
+from pyiceberg.typedef import EMPTY_DICT, Record
 
 from waybill.files import vet
-from waybill.filters import two_valued
+from waybill.filters import same_as, two_valued
 from waybill.resender import stating
+from waybill.rows import without_foreign_ids
 from waybill.settings import without_class_to_load
 
 if TYPE_CHECKING:
@@ -65,6 +66,7 @@ class WaybillTransaction(Transaction):
         self._steps: list[str] = []
         self._additions = 0
         self._in_step = False
+        self._step_branch = MAIN_BRANCH
         self._branches_read: set[str] = set()
         # By writer and branch: the number in its last snapshot, and the properties of a later call that made none.
         self._kept: dict[tuple[str, str | None], str | None] = {}
@@ -73,13 +75,24 @@ class WaybillTransaction(Transaction):
     @property
     def table_metadata(self) -> TableMetadata:
         metadata = without_class_to_load(update_table_metadata(self._planned_on(), self._updates))
-        return _read_by_current_schema(metadata) if self._in_step else metadata
+        return _as_read_on(self._step_branch, metadata) if self._in_step else metadata
 
     def _planned_on(self) -> TableMetadata:
         """The version that it first looked at."""
         if self._base is None:
             self._base = self._table.metadata
         return self._base
+
+    def append(
+        self, df: pa.Table, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
+    ) -> None:
+        super().append(self._own(df), snapshot_properties, branch)
+
+    def overwrite(self, df: pa.Table, *arguments: Any, **options: Any) -> None:
+        super().overwrite(self._own(df), *arguments, **options)
+
+    def _own(self, df: pa.Table) -> pa.Table:
+        return without_foreign_ids(df, self.table_metadata.schema())
 
     def delete(
         self,
@@ -106,7 +119,7 @@ class WaybillTransaction(Transaction):
     ) -> UpsertResult:
         options = (when_matched_update_all, when_not_matched_insert_all, case_sensitive)
         with self._step(f"upsert {sorted(join_cols or [])} {options}", snapshot_properties, branch):
-            return super().upsert(df, join_cols, *options, branch, snapshot_properties)
+            return super().upsert(self._own(df), join_cols, *options, branch, snapshot_properties)
 
     def dynamic_partition_overwrite(
         self, df: pa.Table, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
@@ -117,10 +130,20 @@ class WaybillTransaction(Transaction):
         planned.metadata = self.table_metadata
         self._table = planned
         try:
-            super().dynamic_partition_overwrite(df, snapshot_properties, branch)
+            super().dynamic_partition_overwrite(self._own(df), snapshot_properties, branch)
         finally:
             self._table = table
         self._note_run(snapshot_properties, branch)
+
+    def _build_partition_predicate(self, partition_records: set[Record]) -> BooleanExpression:
+        """PyIceberg names a nested source by its last part, which may be another column."""
+        table = self.table_metadata
+        sources = [str(table.schema().find_column_name(field.source_id)) for field in table.spec().fields]
+        partitions = (
+            And(AlwaysTrue(), AlwaysTrue(), *(same_as(source, values[n]) for n, source in enumerate(sources)))
+            for values in partition_records
+        )
+        return Or(AlwaysFalse(), AlwaysFalse(), *partitions)
 
     def update_snapshot(
         self, snapshot_properties: dict[str, str] = EMPTY_DICT, branch: str | None = MAIN_BRANCH
@@ -164,6 +187,7 @@ class WaybillTransaction(Transaction):
             yield
             return
         self._in_step = True
+        self._step_branch = branch or MAIN_BRANCH
         try:
             yield
         finally:
@@ -269,8 +293,13 @@ class _MergeAppend(_Vetted, _MergeAppendFiles):
 
 
 class _Overwrite(_Vetted, _OverwriteFiles):
+    _transaction: WaybillTransaction
+
     def _deleted_entries(self) -> list[ManifestEntry]:
         """PyIceberg leaves the id of the snapshot that added each file, so other writers' validations miss them."""
+        removed = super()._deleted_entries()
+        if self._added_data_files and self._transaction._in_step:
+            self._require_no_equality_deletes(removed)
         return [
             ManifestEntry.from_args(
                 status=entry.status,
@@ -279,8 +308,22 @@ class _Overwrite(_Vetted, _OverwriteFiles):
                 file_sequence_number=entry.file_sequence_number,
                 data_file=entry.data_file,
             )
-            for entry in super()._deleted_entries()
+            for entry in removed
         ]
+
+    def _require_no_equality_deletes(self, copied: list[ManifestEntry]) -> None:
+        """PyIceberg sees only those that its filter matches. The others' rows would come back in the copies."""
+        parent = self._transaction.table_metadata.snapshot_by_id(self._parent_snapshot_id or -1)
+        for manifest in parent.manifests(self._io) if parent else ():
+            if manifest.content != ManifestContent.DELETES:
+                continue
+            for delete in manifest.fetch_manifest_entry(self._io):
+                if delete.data_file.content == DataFileContent.EQUALITY_DELETES and any(
+                    _reaches(delete, entry) for entry in copied
+                ):
+                    raise ValueError(
+                        "Cannot rewrite a file that equality deletes apply to. Compact the table, or use another engine"
+                    )
 
 
 class _NotedUpdate(_Update):
@@ -304,12 +347,24 @@ class _NotedDelete(_DeleteFiles):
         self._transaction._note_run(self.snapshot_properties, self._target_branch)
 
 
-def _read_by_current_schema(metadata: TableMetadata) -> TableMetadata:
-    """PyIceberg scans a branch by its head's schema, so an upsert would compare its rows with old columns."""
+def _as_read_on(branch: str, metadata: TableMetadata) -> TableMetadata:
+    """PyIceberg scans a branch by its head's schema, so an upsert would compare its rows with old columns.
+
+    In place of a missing branch it scans main, though the branch then starts empty.
+    """
     heads = {ref.snapshot_id for ref in metadata.refs.values()}
     current = {"schema_id": metadata.current_schema_id}
     snapshots = [each.model_copy(update=current) if each.snapshot_id in heads else each for each in metadata.snapshots]
-    return metadata.model_copy(update={"snapshots": snapshots})
+    fallback = metadata.current_snapshot_id if branch in metadata.refs else None
+    return metadata.model_copy(update={"snapshots": snapshots, "current_snapshot_id": fallback})
+
+
+def _reaches(delete: ManifestEntry, data: ManifestEntry) -> bool:
+    partition = delete.data_file.partition
+    # On format 1, a spec without partitions may have fields that are always null.
+    may_be_global = all(partition[n] is None for n in range(len(partition)))
+    is_later = (delete.sequence_number or 0) > (data.sequence_number or 0)
+    return is_later and (may_be_global or repr(partition) == repr(data.data_file.partition))
 
 
 def _summaries(updates: tuple[TableUpdate, ...]) -> list[Summary]:

@@ -1,0 +1,118 @@
+"""Corrections to how PyIceberg reads and writes rows, on the terms of `corrections`. They need PyArrow."""
+
+from __future__ import annotations
+
+import builtins
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from pyiceberg.io import FileIO
+from pyiceberg.io import pyarrow as stock
+from pyiceberg.manifest import DataFile, FileFormat
+from pyiceberg.partitioning import PartitionField, PartitionSpec
+from pyiceberg.schema import Schema
+from pyiceberg.transforms import IdentityTransform, VoidTransform
+from pyiceberg.types import ListType, MapType, NestedField, StructType
+
+_stock_read_deletes = stock._read_deletes
+
+
+class _Projection(stock.ArrowProjectionVisitor):
+    """Rebuilds every list and map. PyIceberg loses their nulls, or lets Arrow match deeper members by name."""
+
+    def list(self, list_type: ListType, lists: pa.Array | None, elements: pa.Array | None) -> pa.Array | None:
+        if lists is None or elements is None:
+            return None
+        elements = self._cast_if_needed(list_type.element_field, elements)
+        element = self._construct_field(list_type.element_field, elements.type)
+        if isinstance(lists, pa.LargeListArray):
+            return pa.LargeListArray.from_arrays(
+                _offsets(lists), elements, pa.large_list(element), mask=lists.is_null()
+            )
+        return pa.ListArray.from_arrays(_offsets(lists), elements, pa.list_(element), mask=lists.is_null())
+
+    def map(
+        self, map_type: MapType, maps: pa.Array | None, keys: pa.Array | None, values: pa.Array | None
+    ) -> pa.Array | None:
+        if maps is None or keys is None or values is None:
+            return None
+        keys = self._cast_if_needed(map_type.key_field, keys)
+        values = self._cast_if_needed(map_type.value_field, values)
+        key = self._construct_field(map_type.key_field, keys.type)
+        value = self._construct_field(map_type.value_field, values.type)
+        return pa.MapArray.from_arrays(_offsets(maps), keys, values, pa.map_(key, value), mask=maps.is_null())
+
+    def struct(
+        self, struct: StructType, rows: pa.Array | None, columns: builtins.list[pa.Array | None]
+    ) -> pa.Array | None:
+        if rows is None:
+            return None
+        filled = [
+            self._partition_column(field, len(rows)) if field.field_id in self._projected_missing_fields else column
+            for field, column in zip(struct.fields, columns, strict=True)
+        ]
+        return super().struct(struct, rows, filled)
+
+    def _partition_column(self, field: NestedField, length: int) -> pa.Array:
+        kind = stock.schema_to_pyarrow(field.field_type)
+        return pa.repeat(pa.scalar(self._projected_missing_fields[field.field_id], kind), length)
+
+    def _cast_if_needed(self, field: NestedField, values: pa.Array) -> pa.Array:
+        return values if field.field_id in self._projected_missing_fields else super()._cast_if_needed(field, values)
+
+
+def _offsets(lists: pa.Array) -> pa.Array:
+    """In an array of their own, since Arrow takes no mask beside a slice."""
+    if isinstance(lists, pa.FixedSizeListArray):
+        return pa.array([(lists.offset + n) * lists.type.list_size for n in range(len(lists) + 1)], pa.int32())
+    return pa.concat_arrays([lists.offsets])
+
+
+def _partition_values(
+    file: DataFile, projected: Schema, _table: Schema, spec: PartitionSpec | None, in_file: set[int]
+) -> dict[int, Any]:
+    """For the columns that an imported file lacks. PyIceberg takes 0, false and an empty text for null."""
+    return {
+        field.source_id: file.partition[position]
+        for position, field in enumerate(spec.fields if spec else ())
+        if isinstance(field.transform, IdentityTransform)
+        and field.source_id not in in_file
+        and field.source_id in projected.field_ids
+        and file.partition[position] is not None
+    }
+
+
+class _Statistics(stock.DataFileStatistics):
+    def _partition_value(self, partition_field: PartitionField, schema: Schema) -> Any:
+        """For `add_files`. PyIceberg goes by the bounds alone, which leave nulls out and may be missing."""
+        value = super()._partition_value(partition_field, schema)
+        source = partition_field.source_id
+        if source not in self.column_sizes or isinstance(partition_field.transform, VoidTransform):
+            return value
+        if self.null_value_counts.get(source, 0) != (self.record_count if value is None else 0):
+            raise ValueError(
+                f"Cannot tell a file's partition: its column {schema.find_column_name(source)} has nulls beside other"
+                " values, or no bounds. Append its rows instead"
+            )
+        return value
+
+
+def _read_deletes(io: FileIO, file: DataFile) -> dict[str, pa.ChunkedArray]:
+    """PyIceberg reads the paths as a dictionary, which Arrow cannot make from Trino's encoding."""
+    if file.file_format != FileFormat.PARQUET:
+        return _stock_read_deletes(io, file)
+    with io.new_input(file.file_path).open() as stream:
+        deletes = pq.read_table(stream, columns=["file_path", "pos"])
+    grouped = deletes.group_by("file_path").aggregate([("pos", "list")])
+    pairs = zip(grouped["file_path"], grouped["pos_list"], strict=True)
+    return {path.as_py(): pa.chunked_array([positions.values]) for path, positions in pairs}
+
+
+def install() -> None:
+    vars(stock).update(
+        ArrowProjectionVisitor=_Projection,
+        DataFileStatistics=_Statistics,
+        _get_column_projection_values=_partition_values,
+        _read_deletes=_read_deletes,
+    )
