@@ -45,6 +45,14 @@ resources:
   requests: {cpu: 4, memory: 16Gi}
   limits: {memory: 16Gi}
 
+# HAProxy, which stands behind the service and resends a request whose reply is lost.
+proxy:
+  # Any image with HAProxy 2.6 or later, sh, sleep and cksum.
+  image: haproxy:2.6
+  replicas: 2
+  resources:
+    requests: {cpu: 1, memory: 1Gi}
+
 # Each node's disk, for its ledger, audit log and backups. It must honour fsync.
 volume:
   size: 100Gi

@@ -23,6 +23,11 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 app.kubernetes.io/component: node
 {{- end -}}
 
+{{- define "waybill.proxySelector" -}}
+{{ include "waybill.labels" . }}
+app.kubernetes.io/component: proxy
+{{- end -}}
+
 {{- define "waybill.metadata" -}}
 namespace: {{ .Release.Namespace | quote }}
 labels: {{- include "waybill.labels" . | nindent 2 }}

@@ -1,6 +1,4 @@
-{{/* What a node's pod shares with the one that takes its place for maintenance. It ends in the list of volumes. */}}
-{{- define "waybill.pod" -}}
-serviceAccountName: {{ include "waybill.name" . }}
+{{- define "waybill.anyPod" -}}
 automountServiceAccountToken: false
 # The variables that describe a service named waybill-* would be taken for settings.
 enableServiceLinks: false
@@ -20,6 +18,26 @@ imagePullSecrets:
 {{- end }}
 nodeSelector: {{ toJson .Values.nodeSelector }}
 tolerations: {{ toJson .Values.tolerations }}
+{{- end -}}
+
+{{- define "waybill.confinement" -}}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end -}}
+
+{{/* The source of ca.crt in a projected volume. */}}
+{{- define "waybill.authority" -}}
+- {{ empty .Values.tls.authorityConfigMap | ternary "secret" "configMap" }}:
+    name: {{ empty .Values.tls.authorityConfigMap | ternary (include "waybill.tlsSecret" .) (quote .Values.tls.authorityConfigMap) }}
+    items: [{key: ca.crt, path: ca.crt}]
+{{- end -}}
+
+{{/* What a node's pod shares with the one that takes its place for maintenance. It ends in the list of volumes. */}}
+{{- define "waybill.pod" -}}
+serviceAccountName: {{ include "waybill.name" . }}
+{{ include "waybill.anyPod" . }}
 volumes:
   - name: config
     projected:
@@ -29,14 +47,7 @@ volumes:
         - secret:
             name: {{ include "waybill.tlsSecret" . }}
             items: [{key: tls.crt, path: tls.crt}, {key: tls.key, path: tls.key}]
-        {{- if .Values.tls.authorityConfigMap }}
-        - configMap:
-            name: {{ quote .Values.tls.authorityConfigMap }}
-        {{- else }}
-        - secret:
-            name: {{ include "waybill.tlsSecret" . }}
-        {{- end }}
-            items: [{key: ca.crt, path: ca.crt}]
+        {{- include "waybill.authority" . | nindent 8 }}
   - name: tmp
     emptyDir: {}
 {{- end -}}
@@ -46,10 +57,7 @@ volumes:
 name: waybill
 image: {{ printf "%s:%s" (required "Set image.repository" .Values.image.repository) (.Values.image.tag | default .Chart.AppVersion) | quote }}
 resources: {{ toJson .Values.resources }}
-securityContext:
-  allowPrivilegeEscalation: false
-  readOnlyRootFilesystem: true
-  capabilities: {drop: [ALL]}
+{{ include "waybill.confinement" . }}
 workingDir: /var/lib/waybill
 volumeMounts:
   - {name: config, mountPath: /etc/waybill, readOnly: true}

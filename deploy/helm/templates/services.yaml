@@ -1,11 +1,11 @@
-# One address for clients that know only one.
+# One address for clients that know only one. It leads through HAProxy.
 apiVersion: v1
 kind: Service
 metadata:
   name: {{ include "waybill.name" . }}
   {{- include "waybill.metadata" . | nindent 2 }}
 spec:
-  selector: {{- include "waybill.selector" . | nindent 4 }}
+  selector: {{- include "waybill.proxySelector" . | nindent 4 }}
   ports:
     - {name: https, port: {{ .Values.ports.http }}}
 ---

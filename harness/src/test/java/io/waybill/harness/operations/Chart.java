@@ -49,6 +49,19 @@ record Chart(List<JsonNode> manifests) {
         return get("StatefulSet", "waybill").at("/spec/replicas").asInt(-1);
     }
 
+    String proxyConfig() {
+        return get("ConfigMap", "waybill-proxy").at("/data/haproxy.cfg").asText();
+    }
+
+    /** The pods that the service leads to. */
+    JsonNode servedPod() {
+        JsonNode selector = get("Service", "waybill").at("/spec/selector");
+        return manifests.stream()
+                .filter(it -> it.at("/spec/template/metadata/labels").equals(selector))
+                .collect(MoreCollectors.onlyElement())
+                .at("/spec/template/spec");
+    }
+
     String settings() {
         return get("ConfigMap", "waybill").at("/data/waybill.properties").asText();
     }

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.blob.BlobService;
 import io.waybill.cli.Ports;
+import io.waybill.protocol.Headers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -154,6 +155,40 @@ class ChartAsProcessesTest {
 
         assertThat(tableNames()).containsExactly(table);
         kubelet.exec("waybill-3", "waybill cluster hash");
+    }
+
+    @Test
+    void theServiceResendsAfterALostReplyAndFollowsNewCertificatesAndAddresses() throws Exception {
+        makeAuthority("old");
+        upgrade("");
+        install(issue("old", SEC1_KEY));
+        try (var network = new PodNetwork(kubelet.pods, ports.http(1));
+                ExecutorService threads = Executors.newCachedThreadPool()) {
+            String config = chart.proxyConfig().replace("parse-resolv-conf", "nameserver only " + network.nameserver());
+            kubelet.update("waybill-proxy", Map.of("haproxy.cfg", config));
+            kubelet.start("proxy", chart.servedPod(), "");
+            awaitProbe("proxy", "readinessProbe");
+            Kubelet.Pod proxy = kubelet.pods.get("proxy");
+
+            String large = "{\"namespace\": [\"once\"]" + " ".repeat(PodNetwork.LARGE) + "}";
+            String key = "Idempotency-Key: " + UUIDUtil.generateUuidV7();
+            Future<String> reply =
+                    threads.submit(() -> call(proxy, "/v1/namespaces", "--json", large, "--header", key, "--include"));
+            EVENTUALLY.until(() ->
+                    call(kubelet.pods.get("waybill-0"), "/v1/namespaces/once").endsWith("200"));
+            network.cutTheUnansweredConnection();
+            assertThat(reply.get())
+                    .containsIgnoringCase(Headers.REPLAYED + ": true")
+                    .endsWith("200");
+
+            Files.writeString(dir.resolve("trusted.pem"), makeAuthority("next"));
+            kubelet.update("waybill-tls", issue("next", PKCS1_KEY));
+            for (int index = 0; index < 3; index++) {
+                kubelet.kill("waybill-" + index);
+            }
+            startMissingPods();
+            awaitProbe("proxy", "readinessProbe");
+        }
     }
 
     private void upgrade(String values) throws Exception {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.StringReader;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +94,21 @@ class ChartValuesTest {
 
         assertThat(pod.at("/containers/0/image").asText()).endsWith(":" + System.getProperty("waybill.version"));
         assertThat(pod.at("/securityContext/runAsNonRoot").asBoolean()).isTrue();
+    }
+
+    @Test
+    void theServiceLeadsToTheShippedHaProxyWhichKnowsEveryNode() throws Exception {
+        Chart chart = render("{voters: 5, nonVoters: 1}");
+        List<String> shipped = Files.readAllLines(Operator.CHECKOUT.resolve("deploy/haproxy.cfg"));
+
+        assertThat(chart.servedPod().at("/containers/0/name").asText()).isEqualTo("haproxy");
+        assertThat(chart.proxyConfig().lines())
+                .containsSubsequence(
+                        shipped.stream().filter(line -> !line.contains("$NODE")).toList())
+                .noneMatch(line -> line.contains("$NODE"))
+                .filteredOn(line -> line.contains("server pod5 waybill-5."))
+                .hasSameSizeAs(
+                        shipped.stream().filter(line -> line.contains("$NODE1")).toList());
     }
 
     private Chart render(String values) throws Exception {

@@ -1,0 +1,21 @@
+{{/* deploy/haproxy.cfg, to which the chart has a link, with a line for each pod in place of its three nodes. */}}
+{{- define "waybill.proxyConfig" -}}
+{{- $plain := list -}}
+{{- $tracking := list -}}
+{{- range until (int (add .Values.voters .Values.nonVoters)) -}}
+  {{- $host := printf "%s-%d.%s" (include "waybill.name" $) . (include "waybill.domain" $) -}}
+  {{- $server := printf "    server pod%d %s:%v verifyhost %s resolvers pods init-addr none" . $host $.Values.ports.http $host -}}
+  {{- $plain = append $plain $server -}}
+  {{- $tracking = printf "%s track ${1}/pod%d" $server . | append $tracking -}}
+{{- end -}}
+{{- $config := .Files.Get "haproxy.cfg" -}}
+{{- if not (contains "$NODE1" $config) -}}
+  {{- fail "The chart's haproxy.cfg must be a link to deploy/haproxy.cfg, or a copy of it" -}}
+{{- end -}}
+{{- $config = regexReplaceAll `(?m)^ +server n[23] .*\n` $config "" -}}
+{{- $config = regexReplaceAll `(?m)^ +server n1 "\$NODE1"$` $config (join "\n" $plain) -}}
+{{- regexReplaceAll `(?m)^ +server n1 "\$NODE1" track (\w+)/n1$` $config (join "\n" $tracking) }}
+# A pod comes back at another address.
+resolvers pods
+    parse-resolv-conf
+{{- end -}}
