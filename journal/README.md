@@ -127,6 +127,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [The client leaves a failed node by probing, not by timing out](client-failover.md)
 - [Keeping the Java client's work small](client-cost.md)
 - [Python's appends](python-appends.md)
+- [Correcting PyIceberg in place](correcting-pyiceberg.md)
 
 ## Iceberg and its engines
 

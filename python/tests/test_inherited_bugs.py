@@ -1,5 +1,7 @@
 """Bugs of PyIceberg that the package corrects."""
 
+import subprocess
+import sys
 import uuid
 from contextlib import suppress
 from typing import Any
@@ -192,3 +194,17 @@ def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, nam
 
     (task,) = table.refresh().scan("id = 2").plan_files()
     assert task.file.record_count != 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg writes a null list as an empty one")
+def test_stock_pyiceberg_needs_no_correction(cluster: Cluster, name: str) -> None:
+    """In a process of its own, since this one has the corrections."""
+    script = f"""
+import pyarrow as pa
+from pyiceberg.catalog import load_catalog
+rows = pa.table([pa.array([None], pa.list_(pa.struct([("kg", pa.int32())])))], ["legs"])
+load_catalog("plain", uri={cluster.uris[0]!r}).create_table({name!r}, rows.schema).append(rows)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)
+
+    assert ours(*cluster.uris).load_table(name).scan().to_arrow()["legs"].to_pylist() == [None]
