@@ -12,6 +12,7 @@ By reading, purges free nothing either, a file in a namespace's folder does this
 
 **Not taken.** A key of another kind. A node of the last release would not find it, and would take the table's manifests for overwritten.
 
-**Left.** An entry that an earlier release wrote still covers all below it, since nothing tells it from a former location's.
+**Open,** rank 2. An entry that an earlier release wrote still covers all below it, since nothing tells it from a former location's.
+A survey could show that no retained snapshot has a file below, but not that no backup's has. `aLooseFileThatAnEarlierReleaseEnteredHoldsUpNoOtherTable` is expected to fail.
 
 **Test.** `StalledDeletionTest.aFileAtTheTopOfTheWarehouseHoldsUpNoOtherTable` and `aFileAtTheTopOfTheWarehouseHoldsNothingUpOnceItsTableIsErased`.

@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.simulation.Reachability;
 import io.waybill.catalog.upkeep.Chore;
@@ -10,6 +11,8 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.cleanup.Orphans;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.FileInfo;
+import org.apache.iceberg.io.SupportsPrefixOperations;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,6 +86,35 @@ class OrphanFilesTest {
         sweepAfter(Duration.ofDays(8));
 
         assertThat(catalog.files).containsAll(reached).doesNotContain(orphan);
+    }
+
+    @Test
+    void anOrphanGoesThoughAnExpiredListMayNotBeDeleted() {
+        Table table = enrol();
+        String orphan = catalog.touch();
+        table.newAppend().appendFile(catalog.newFile(0)).commit();
+        String list = table.currentSnapshot().manifestListLocation();
+        table.newAppend().appendFile(catalog.newFile(0)).commit();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+        FileIO bucket = Reflection.newProxy(SupportsPrefixOperations.class, (_, method, arguments) -> {
+            if (method.getName().equals("deleteFile") && list.equals(arguments[0])) {
+                throw new UncheckedIOException(new AccessDeniedException(list));
+            }
+            return method.getName().equals("listPrefix")
+                    ? List.of(new FileInfo(orphan, 1, writtenAtMillis.get(orphan)))
+                    : method.invoke(catalog.io, arguments);
+        });
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        Catalog denied = new Catalog(catalog.ledger, bucket, settings, Platform.system(), catalog.owner::handle);
+        for (Duration time : List.of(Duration.ofHours(1), Duration.ofDays(8))) {
+            advance(time);
+            denied.sweep(Chore.COLLECTION, _ -> true);
+        }
+
+        assertThat(catalog.files).contains(list).doesNotContain(orphan);
     }
 
     @Test

@@ -8,11 +8,16 @@ import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.upkeep.Chore;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Packer;
 import io.waybill.tables.cleanup.Retention;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.AccessDeniedException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What may keep a managed table's erased file in storage, and what may not. */
 class StalledDeletionTest {
@@ -216,6 +222,28 @@ class StalledDeletionTest {
         sweepForDays();
 
         assertThat(erased).allMatch(catalog.io::fileExists);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its entry is that of a table's former location, which covers all below it",
+            withExceptions = AssertionError.class)
+    void aLooseFileThatAnEarlierReleaseEnteredHoldsUpNoOtherTable() {
+        addToAnotherTable("/seed.parquet");
+        Packer entries = new Packer()
+                .tag('L')
+                .raw((catalog.warehouse + "/").getBytes(UTF_8))
+                .tag(0);
+        List<Edit> withoutFlags = new ArrayList<>();
+        catalog.ledger
+                .rows()
+                .scan(
+                        entries.pack(),
+                        entries.packEnd(),
+                        (key, row) -> withoutFlags.add(new Edit.Put(key, Arrays.copyOf(row, row.length - 1))));
+        catalog.ledger.propose(new Command(null, List.of(), withoutFlags)).join();
+
+        assertAnErasedFileGoes();
     }
 
     /** The storage deletes in bulk, as S3 does. */

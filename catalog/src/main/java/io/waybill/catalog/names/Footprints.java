@@ -27,6 +27,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Brings the index of directories up to date before anything relies on it. Earlier releases kept none, or left files
@@ -47,6 +49,8 @@ public final class Footprints {
 
     private static final List<Edit> ENTERED =
             List.of(new Edit.Put(COMPLETE, EDITION), new Edit.Put(EVERY_LIST, EVERY_LINK));
+
+    private static final Logger LOG = LoggerFactory.getLogger(Footprints.class);
 
     private Footprints() {}
 
@@ -100,9 +104,10 @@ public final class Footprints {
     /** Returns once this node's rows have where one table's files are, as far as the catalog can read that. */
     static void surveyNow(long tableId, Ledger ledger, Warehouse warehouse) {
         markUnsurveyed(ledger);
+        byte[] unreadable = ledger.rows().get(Footprint.unreadableKey(tableId));
         if (ledger.rows().get(Footprint.unknownKey(tableId)) != null) {
             survey(tableId, ledger, warehouse);
-        } else {
+        } else if (unreadable != null && Unreadable.read(unreadable).isRefused()) {
             surveyAgain(tableId, ledger, warehouse);
         }
         Parallel.await(ledger.sync());
@@ -129,6 +134,9 @@ public final class Footprints {
         Overlay rows = new Overlay(ledger.rows(), List.of());
         Unreadable obstacle = scan(tableId, rows, ledger, warehouse);
         if (obstacle != null) {
+            LOG.warn(
+                    "The catalog cannot read {}, which may name other tables' files. Their deletion stops",
+                    obstacle.file());
             Footprint.addUnreadable(rows, obstacle);
         }
         rows.delete(Footprint.unknownKey(tableId));

@@ -160,7 +160,8 @@ public final class Collector {
                         MetadataJson.quote(subject.named.name().toString()));
             }
             look(subject, due.getLast().version(), whileOwned);
-            if (!noteDue(subject).isEmpty()) {
+            // What storage refuses stays due, but must not keep the orphans waiting.
+            if (!noteDue(subject).isEmpty() && !resting.containsKey(subject.table.id())) {
                 return;
             }
         } else {

@@ -33,20 +33,21 @@ class LinksTest {
     @ParameterizedTest
     @ValueSource(strings = {"latest/a", "data/b"})
     void aLinkToAFileOfTheWarehouseIsRefused(String name) {
-        assertThatThrownBy(() -> check(name)).isInstanceOf(Refusal.class).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> check(name, true)).isInstanceOf(Refusal.class).hasMessageContaining("symbolic link");
+        assertThatThrownBy(() -> check(name, false)).isInstanceOf(Refusal.class).hasMessageContaining("symbolic link");
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"data/a", "cold/c"})
     void aFilesOnlyNameInTheWarehouseMayHaveLinks(String name) {
-        assertThatCode(() -> check(name)).doesNotThrowAnyException();
+        assertThatCode(() -> check(name, true)).doesNotThrowAnyException();
     }
 
-    private void check(String name) {
+    private void check(String name, boolean checksDataFiles) {
         String root = "file://" + directory.resolve("lake");
         InMemoryFileIO io = new InMemoryFileIO();
         io.addFile(root + "/" + name, new byte[1]);
-        new Warehouse(io, List.of(root), true, new Parallel(Runnable::run), () -> true)
+        new Warehouse(io, List.of(root), checksDataFiles, new Parallel(Runnable::run), () -> true)
                 .checkDataFiles(List.of(root + "/" + name), Map.of())
                 .forecast();
     }
