@@ -13,7 +13,8 @@
 - **Test:** `test_deletes.py`, with 60 drawn filters against a model. Eight of its nine cases of filters failed before.
 - **Cost:** a file that is deleted whole is read first if its statistics do not count the nulls, or for a float the NaNs, of the filter's columns.
   PyIceberg's own files count no NaNs. The time was not measured.
-- **Left:** stock PyIceberg. The catalog sees a sound removal of a file, and no filter.
+- **Left:** stock PyIceberg, for which no fix is possible in the catalog. `delete("weight != 5")` and the sound `delete("id > 0")` send the same removal of the same file, and no filter.
+  Refusing both would ban every overwrite of a file with a null. Hiding the counts of nulls would stop this guess, but PyIceberg takes a missing count for none, so `weight < 9` would then take the null rows.
 - **A hole in the first fix,** found by its tester, a model: `weight != 5` still dropped a whole file that Spark had written with a NaN. Our tests wrote their files with PyIceberg, which counts no NaNs.
   A comparison now stands beside "not NaN" also where the filter takes NaNs. `test_a_delete_spares_a_file_whose_writer_counted_its_nan` failed before.
 - **A second hole:** a required member of an optional struct can be null, but PyIceberg binds "not null" on it to true, so a delete by it emptied the table. Such a delete was refused at first, and [now works](python-refuses-sound-nested-delete.md).

@@ -3,7 +3,6 @@
 import subprocess
 import sys
 import uuid
-from contextlib import suppress
 from typing import Any
 
 import pyarrow as pa
@@ -12,13 +11,13 @@ import pytest
 from conftest import Cluster
 from pyiceberg import manifest
 from pyiceberg.catalog import load_catalog
-from pyiceberg.exceptions import BadRequestError, CommitFailedException
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table import ALWAYS_TRUE, FileScanTask, Table
 from pyiceberg.table.snapshots import Operation
 from pyiceberg.typedef import Record
-from pyiceberg.types import LongType
+from pyiceberg.types import IntegerType, LongType
 from test_catalog import ours
 from test_rows import WRITES, Write
 
@@ -167,10 +166,7 @@ def test_position_deletes_in_trinos_encoding_are_read(cluster: Cluster, name: st
     assert scan.to_table([FileScanTask(task.file, {deletes})])["id"].to_pylist() == [2]
 
 
-STOCK = pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="It copies the row"))
-
-
-@pytest.mark.parametrize("stock", [False, STOCK])
+@pytest.mark.parametrize("stock", [False, True])
 def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, name: str, stock: bool) -> None:
     table = table_of(pa.table({"id": [1, 2, 3]}), cluster, name)
     path = stored(table, pa.table({"id": [3]}, table.schema().as_arrow()))
@@ -180,6 +176,8 @@ def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, nam
     )
     # PyIceberg has no writer for a manifest of deletes.
     with pytest.MonkeyPatch.context() as patch:
+        ids = manifest.DATA_FILE_TYPE[2].field_by_name("equality_ids").field_type
+        patch.setitem(vars(ids), "element_type", IntegerType())
         header = manifest.ManifestWriterV2._meta.fget
         patch.setattr(manifest.ManifestWriterV2, "content", lambda _: manifest.ManifestContent.DELETES)
         patch.setattr(manifest.ManifestWriterV2, "_meta", property(lambda it: header(it) | {"content": "deletes"}))
@@ -189,11 +187,11 @@ def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, nam
     if stock:
         table = load_catalog("plain", uri=cluster.uris[0]).load_table(name)
 
-    with suppress(ValueError, BadRequestError, CommitFailedException):
+    with pytest.raises(BadRequestError if stock else ValueError, match="equality deletes"):
         table.delete("id = 1")
 
     (task,) = table.refresh().scan("id = 2").plan_files()
-    assert task.file.record_count != 2
+    assert task.file.record_count == 3
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg writes a null list as an empty one")

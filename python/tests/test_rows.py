@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from conftest import Cluster
 from pyiceberg.catalog import Catalog, load_catalog
-from pyiceberg.exceptions import CommitFailedException
+from pyiceberg.exceptions import BadRequestError, CommitFailedException
 from pyiceberg.table import Table
 from pyiceberg.types import DoubleType
 from test_catalog import ours
@@ -21,6 +21,7 @@ WRITES: dict[str, Write] = {
     "overwrite": lambda table, rows: table.overwrite(rows),
     "upsert": lambda table, rows: table.upsert(rows, ["id"]),
 }
+MERGING = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "2"}
 
 
 def weights(*kg: float) -> pa.Table:
@@ -78,14 +79,38 @@ def test_no_files_bounds_hide_a_nan(cluster: Cluster, name: str, write: Write) -
     assert not hides_a_nan(table)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg states bounds, and no count of NaNs")
-def test_no_stock_files_bounds_hide_a_nan(cluster: Cluster, name: str) -> None:
-    rows = weights(0.1, math.nan)
-    table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema)
+@pytest.mark.parametrize("properties", [{}, {"format-version": "1"}, MERGING], ids=str)
+@pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)
+def test_no_stock_files_bounds_hide_a_nan(
+    cluster: Cluster, name: str, write: Write, properties: dict[str, str]
+) -> None:
+    rows = weights(0.1, math.nan, 0.2)
+    table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema, properties=properties)
 
-    table.append(rows)
-
+    write(table, rows)
     assert not hides_a_nan(table)
+
+    table.delete("id = 2")
+    assert not hides_a_nan(table)
+
+
+@pytest.mark.parametrize("properties", [{}, {"format-version": "1"}, MERGING], ids=str)
+def test_a_stock_transaction_lands_though_each_step_is_repaired(
+    cluster: Cluster, name: str, properties: dict[str, str]
+) -> None:
+    rows = weights(0.1, math.nan, 0.2, 0.3, 0.4, 0.5)
+    catalog = load_catalog("plain", uri=cluster.uris[0])
+    with catalog.create_table_transaction(name, rows.schema, properties=properties) as steps:
+        steps.append(rows[:2])
+        steps.append(rows[2:3])
+    table = catalog.load_table(name)
+    with table.transaction() as steps:
+        steps.append(rows[3:5])
+        steps.delete("id in (0, 2, 3)")
+        steps.append(rows[5:])
+
+    assert sorted(table.scan().to_arrow()["id"].to_pylist()) == [1, 4, 5]
+    assert [list(task.file.upper_bounds) for task in table.scan().plan_files()] == [[1]] * 3
 
 
 def finds_a_row_beside_a_long_text(catalog: Catalog, name: str, write: Write) -> bool:
@@ -100,9 +125,18 @@ def test_bounds_hold_for_a_row_group_with_a_long_text(cluster: Cluster, name: st
     assert finds_a_row_beside_a_long_text(ours(*cluster.uris), name, write)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg states the other row groups' bounds")
 def test_stock_bounds_hold_for_a_row_group_with_a_long_text(cluster: Cluster, name: str) -> None:
     assert finds_a_row_beside_a_long_text(load_catalog("plain", uri=cluster.uris[0]), name, WRITES["append"])
+
+
+def test_sound_bounds_of_several_row_groups_stay(cluster: Cluster, name: str) -> None:
+    rows = pa.table({"note": ["delivered", "late", None, None]})
+    properties = {"write.parquet.row-group-limit": "2"}
+    table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema, properties=properties)
+
+    table.append(rows)
+
+    assert not table.scan("note = 'lost'").plan_files()
 
 
 def upsert_fills_a_column_that_was_added_again(catalog: Catalog, name: str) -> bool:
@@ -137,12 +171,13 @@ def test_rows_are_not_doubled_into_the_partitions_of_both_zeros(cluster: Cluster
     assert table.refresh().current_snapshot() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg writes each row to both partitions")
 def test_stock_rows_are_not_doubled_into_the_partitions_of_both_zeros(cluster: Cluster, name: str) -> None:
     rows = weights(0.0, -0.0)
     table = load_catalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema)
     table.update_spec().add_identity("kg").commit()
 
-    table.append(rows)
+    with pytest.raises(BadRequestError, match=r"0\.0 as to -0\.0"):
+        table.append(rows)
+    table.append(weights(0.0, 1.0))
 
     assert table.scan().count() == 2

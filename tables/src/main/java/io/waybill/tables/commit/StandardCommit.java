@@ -226,7 +226,7 @@ public final class StandardCommit implements Change {
 
     private void requireInformedCopy(SentSnapshot snapshot, Draft draft) {
         if (sender.overlooksDeletes() && !draft.isNew()) {
-            snapshot.requireInformedCopy(draft, parentInRequest(snapshot));
+            snapshot.requireInformedCopy(sender, draft, parentInRequest(snapshot));
         }
     }
 

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param columns each after its parent
  * @param nullable by index, those that the file neither requires nor shows to be free of nulls
+ * @param lacksBounds whether a row group of a Parquet file has values in a column, and no bounds for them
  */
-public record Footer(List<Column> columns, BitSet nullable) {
+public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds) {
     /** The parent of a top-level column. */
     static final int ROOT = -1;
 
@@ -81,6 +82,7 @@ public record Footer(List<Column> columns, BitSet nullable) {
     static final class Builder {
         private final List<Column> columns = new ArrayList<>();
         private final BitSet nullable = new BitSet();
+        private boolean lacksBounds;
 
         /** Returns its index. */
         int add(int parent, String name, @Nullable Integer id, @Nullable Type type) {
@@ -102,8 +104,12 @@ public record Footer(List<Column> columns, BitSet nullable) {
             nullable.set(index, mayHoldNulls);
         }
 
+        void noteMissingBounds() {
+            lacksBounds = true;
+        }
+
         Footer build() {
-            return new Footer(columns, nullable);
+            return new Footer(columns, nullable, lacksBounds);
         }
     }
 }

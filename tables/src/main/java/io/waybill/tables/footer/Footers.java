@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -56,13 +57,22 @@ public final class Footers {
         return distinct;
     }
 
+    /** Those of the files that do not show bounds for all their values. */
+    public Stream<String> partlyUnbounded(Set<String> files) {
+        var _ = of(files.stream());
+        return files.stream().filter(path -> {
+            Footer footer = byPath.getOrDefault(path, OPAQUE);
+            return footer.isOpaque() || footer.lacksBounds();
+        });
+    }
+
     private Footer keep(Footer footer) {
         List<Footer.Column> shared = schemas.putIfAbsent(footer.columns(), footer.columns());
         long columnBytes = shared != null
                 ? 0
                 : footer.columns().stream().mapToLong(Footer.Column::heapBytes).sum();
         Reservation.take(columnBytes + footer.nullable().size() / Byte.SIZE);
-        return shared == null ? footer : new Footer(shared, footer.nullable());
+        return shared == null ? footer : new Footer(shared, footer.nullable(), footer.lacksBounds());
     }
 
     private Footer read(String path) {

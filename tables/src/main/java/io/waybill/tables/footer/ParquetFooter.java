@@ -86,6 +86,9 @@ final class ParquetFooter {
         for (int left = footer.readListBegin().size; left > 0; left--) {
             RowGroup rows = new RowGroup();
             rows.read(footer);
+            if (!rows.getColumns().stream().allMatch(chunk -> isBounded(chunk.getMeta_data()))) {
+                columns.noteMissingBounds();
+            }
             for (OptionalColumn column : optional) {
                 if (rows.getColumns().subList(column.firstLeaf, column.endLeaf).stream()
                         .noneMatch(chunk -> rulesOut(column.level, chunk.getMeta_data()))) {
@@ -94,6 +97,14 @@ final class ParquetFooter {
             }
         }
         return columns.build();
+    }
+
+    private static boolean isBounded(@Nullable ColumnMetaData chunk) {
+        if (chunk == null || !chunk.isSetStatistics()) {
+            return false;
+        }
+        Statistics stated = chunk.getStatistics();
+        return (stated.isSetMin_value() && stated.isSetMax_value()) || stated.getNull_count() == chunk.getNum_values();
     }
 
     /** A count of nulls takes in every level of a nested column. Only a histogram tells them apart. */

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
@@ -240,9 +241,18 @@ public final class AvroFile {
         return metadata(location, new ByteArrayInputStream(file));
     }
 
+    /** The table's schema as a manifest states it, which {@link #metadata()} leaves out for its length. Empty if it has none. */
+    public String tableSchema() {
+        return header(location, source.get(), _ -> true).getOrDefault("schema", "");
+    }
+
     private static Map<String, String> metadata(String location, InputStream file) {
+        return header(location, file, name -> !name.equals("schema"));
+    }
+
+    private static Map<String, String> header(String location, InputStream file, Predicate<String> wanted) {
         try (file) {
-            AvroStream in = new AvroStream(file, name -> !name.equals("schema"));
+            AvroStream in = new AvroStream(file, wanted);
             return Maps.transformValues(in.header(), value -> new String(value, UTF_8));
         } catch (StorageException e) {
             throw e;

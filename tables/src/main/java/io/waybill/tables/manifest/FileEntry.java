@@ -34,7 +34,7 @@ public final class FileEntry {
     private static final List<String> ROW_FORMATS = List.of("parquet", "avro", "orc");
 
     /** A field that only Iceberg's Java library puts in a header. */
-    private static final String WRITTEN_IN_JAVA = "iceberg.schema";
+    public static final String WRITTEN_IN_JAVA = "iceberg.schema";
 
     private int status;
     private long snapshotId;

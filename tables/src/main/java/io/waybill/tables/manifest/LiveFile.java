@@ -1,12 +1,17 @@
 package io.waybill.tables.manifest;
 
+import com.google.common.collect.Sets;
 import io.waybill.tables.Refusal;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.types.Types.NestedField;
 import org.jspecify.annotations.Nullable;
 
 /** A live file in full, with the numbers that it inherits from its manifest filled in. */
@@ -71,6 +76,38 @@ public record LiveFile(
         file.set(FIRST_ROW_ID, null);
         boolean keepsEarlier = fileSequenceNumber != null && dataSequenceNumber < fileSequenceNumber;
         return new LiveFile(entry, file, keepsEarlier ? dataSequenceNumber : sequenceNumber, sequenceNumber);
+    }
+
+    public StructLike partition() {
+        return file.get(ManifestFormat.PARTITION, StructLike.class);
+    }
+
+    public Set<Integer> boundedColumns() {
+        return Sets.union(
+                byColumn(DataFile.LOWER_BOUNDS).keySet(),
+                byColumn(DataFile.UPPER_BOUNDS).keySet());
+    }
+
+    public boolean countsNaNsOf(int column) {
+        return byColumn(DataFile.NAN_VALUE_COUNTS).containsKey(column);
+    }
+
+    public boolean hasSeveralSplits() {
+        return file.get(ManifestFormat.positionOf(DataFile.SPLIT_OFFSETS.name()), Object.class)
+                        instanceof List<?> offsets
+                && offsets.size() > 1;
+    }
+
+    public void dropBounds(Set<Integer> columns) {
+        for (NestedField bounds : List.of(DataFile.LOWER_BOUNDS, DataFile.UPPER_BOUNDS)) {
+            columns.forEach(byColumn(bounds)::remove);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    private Map<Integer, ?> byColumn(NestedField statistic) {
+        Map<Integer, ?> values = file.get(ManifestFormat.positionOf(statistic.name()), Map.class);
+        return values == null ? new HashMap<>() : values;
     }
 
     static long recordCount(StructLike file) {

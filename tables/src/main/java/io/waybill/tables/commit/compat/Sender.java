@@ -24,7 +24,12 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
 
     /** See {@link io.waybill.tables.commit.validation.UnseenDeletes}. Waybill's client finds those itself. */
     public boolean overlooksDeletes() {
-        return library.startsWith(JAVA);
+        return library.startsWith(JAVA) || skipsEqualityDeletes();
+    }
+
+    /** PyIceberg cannot apply them, and notices only those that its statement's filter matches. */
+    public boolean skipsEqualityDeletes() {
+        return library.startsWith("PyIceberg");
     }
 
     /** From 1.10 on, its expiry looks for live files if the history has a gap. Before that a gap misleads it. */

@@ -204,6 +204,20 @@ public record Delta(
                 .toList();
     }
 
+    /** Whether it is exact, or would be if its removals were not {@linkplain #mislabelled mislabelled}. */
+    public boolean canBeWrittenAgain() {
+        if (exact) {
+            return true;
+        }
+        List<FileEntry> entries =
+                created.stream().flatMap(own -> own.entries().stream()).toList();
+        return created.stream().allMatch(own -> own.manifest().snapshotId() == snapshot.id())
+                && liveFiles(list) == liveFiles(parentList) + added.size() - removed.size()
+                && identities(filter(entries, file -> file.wasAddedBy(snapshot.id())))
+                        .equals(identities(added))
+                && identities(filter(entries, file -> !file.isLive())).containsAll(identities(removed));
+    }
+
     /** A manifest that a client keeps from a lost attempt spells out the ids which its files had in that attempt, or none. */
     public static boolean restatesRowIds(SnapshotInfo snapshot, List<FileEntry> before, List<FileEntry> after) {
         SetMultimap<String, Long> ids = HashMultimap.create();

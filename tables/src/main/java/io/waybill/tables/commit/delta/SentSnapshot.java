@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.AppendOnly;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.compat.EagerExpiry;
+import io.waybill.tables.commit.compat.MisstatedFiles;
 import io.waybill.tables.commit.compat.OrphanedSnapshot;
+import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.fileguard.RewrittenPartitions;
 import io.waybill.tables.commit.rebase.ManifestRebaser;
 import io.waybill.tables.commit.rebase.RebaseRules;
@@ -60,6 +63,7 @@ public final class SentSnapshot {
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
+    private @Nullable Once<SetMultimap<String, Integer>> falseBounds;
 
     /** The last inspection that passed {@link #requireOnlyNewData}. */
     private @Nullable Once<Delta> onlyAddsData;
@@ -124,8 +128,17 @@ public final class SentSnapshot {
         if (!isGone()) {
             Long parentId = parentInRequest == null && !expiry.hasStruck(table) ? sent.parentId() : null;
             manifests.parents().fetchDuring(table, parentId, list::get);
-            inspect(table, parentInRequest).check().forecast();
+            Delta read = inspect(table, parentInRequest);
+            read.check().forecast();
+            var _ = falseBounds(read);
         }
+    }
+
+    private SetMultimap<String, Integer> falseBounds(Delta read) {
+        if (falseBounds == null) {
+            falseBounds = new Once<>(() -> MisstatedFiles.falseBoundsIn(read, manifests.warehouse()));
+        }
+        return falseBounds.get();
     }
 
     /** Whether its writer has deleted its list already. An {@link OrphanedSnapshot} answers for it. */
@@ -152,6 +165,7 @@ public final class SentSnapshot {
             List<Manifest> baseList = baseList(table, parentInRequest);
             boolean isFirst = baseInRequest == null && parent == null && table.hasNoHistory();
             comparedWith = parent;
+            falseBounds = null;
             afterExpiry = expiry.hasStruck(table);
             missesDeletes = !afterExpiry && baseInRequest != null && baseInRequest.hidesDeletes();
             delta = new Once<>(() -> afterExpiry
@@ -281,6 +295,7 @@ public final class SentSnapshot {
                 || WrittenSchema.lacksIds(listFile.get())
                 || read.staleFiles()
                 || !read.mislabelled().isEmpty()
+                || !falseBounds(read).isEmpty()
                 || !read.check().corrections().isEmpty()
                 || numberForRewrite(read, table, parentInRequest) != null;
     }
@@ -297,14 +312,16 @@ public final class SentSnapshot {
     }
 
     /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
-    public void requireInformedCopy(Draft draft, @Nullable SentSnapshot parentInRequest) {
+    public void requireInformedCopy(Sender sender, Draft draft, @Nullable SentSnapshot parentInRequest) {
         if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
             return;
         }
         Delta read = inspect(draft.lineage(), parentInRequest);
         if (!Objects.equals(delta, sawDeletes) && UnseenDeletes.mayCopyRows(read)) {
             var unseen = new UnseenDeletes(read, deltasSoFar().getLast().parentList(), draft.definition(), manifests);
-            if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
+            if (sender.skipsEqualityDeletes()) {
+                unseen.requireNoneByEquality();
+            } else if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
                 unseen.requireNone();
             } else {
                 unseen.requireNoneAfterItsFiles(draft.lineage());
@@ -467,7 +484,7 @@ public final class SentSnapshot {
         Long number = numberForRewrite(read, table, parentInRequest);
         ManifestRebaser.Result content = ManifestRebaser.move(
                 read,
-                new ManifestRebaser.Corrections(sizes, number),
+                new ManifestRebaser.Corrections(sizes, number, falseBounds(read)),
                 onto,
                 rebased,
                 draft,

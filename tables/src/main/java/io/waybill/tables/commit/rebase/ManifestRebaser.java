@@ -2,6 +2,7 @@ package io.waybill.tables.commit.rebase;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.append.WritersTypes;
 import io.waybill.tables.commit.delta.Delta;
@@ -72,9 +73,10 @@ public final class ManifestRebaser {
      *
      * @param sizes by path, the true ones
      * @param dataSequenceNumber the one that all must have, or null if theirs are right
+     * @param falseBounds by path, the columns whose bounds must go
      */
     public record Corrections(
-            Map<String, Long> sizes, @Nullable Long dataSequenceNumber) {}
+            Map<String, Long> sizes, @Nullable Long dataSequenceNumber, SetMultimap<String, Integer> falseBounds) {}
 
     /** Gives a validated commit, from memory, those of its new parent's manifests that may hold files to remove. */
     public interface Opener {
@@ -293,7 +295,8 @@ public final class ManifestRebaser {
         // One that only regroups files is worth another try, unless no rival is at fault: its parent was put right
         // here.
         boolean lostRace = rebased || sequence != sentSequence;
-        if (!delta.exact() || (lostRace && changesNoFile() && !delta.snapshot().is(DataOperations.APPEND))) {
+        if (!delta.canBeWrittenAgain()
+                || (lostRace && changesNoFile() && !delta.snapshot().is(DataOperations.APPEND))) {
             throw cannotMove(delta);
         }
         for (Contents own : delta.created()) {
@@ -324,6 +327,7 @@ public final class ManifestRebaser {
     }
 
     private void add(SplitBuilder builder, LiveFile live) {
+        live.dropBounds(corrections.falseBounds.get(live.entry().path()));
         Long stated = live.entry().dataSequenceNumber();
         Long asSent = stated != null && stated < sentSequence ? stated : null;
         builder.of(live).add(live, corrections.dataSequenceNumber != null ? corrections.dataSequenceNumber : asSent);
@@ -448,6 +452,7 @@ public final class ManifestRebaser {
         return own.entries().stream()
                 .anyMatch(entry -> entry.wasAddedBy(snapshotId)
                         && (corrections.sizes.containsKey(entry.path())
+                                || corrections.falseBounds.containsKey(entry.path())
                                 || corrections.dataSequenceNumber != null
                                 || (sequence != sentSequence && entry.isTiedTo(sentSequence))));
     }

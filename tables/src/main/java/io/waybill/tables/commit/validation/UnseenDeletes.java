@@ -62,12 +62,7 @@ public final class UnseenDeletes {
      * says where its first try stood.
      */
     public void requireNone() {
-        long oldest = delta.removed().stream()
-                .filter(FileEntry::isData)
-                .mapToLong(FileEntry::effectiveSequenceNumber)
-                .min()
-                .orElseThrow();
-        newestOf(_ -> true, oldest).ifPresent(deletes -> {
+        newestOf(_ -> true, oldestRemoved()).ifPresent(deletes -> {
             throw Refusal.failedValidation(
                     "Snapshot %d rewrites files in a retried transaction, and may have missed the deletes in %s. Commit it by itself"
                             .formatted(delta.snapshot().id(), deletes.path()));
@@ -104,6 +99,23 @@ public final class UnseenDeletes {
                                 .formatted(deletes.path()));
             }
         }
+    }
+
+    /** For a writer that cannot apply equality deletes. */
+    public void requireNoneByEquality() {
+        newestOf(FileEntry::deletesByEquality, oldestRemoved() + 1).ifPresent(deletes -> {
+            throw Refusal.failedValidation(
+                    "Snapshot %d rewrites files without the equality deletes in %s. Compact the table, or use another engine"
+                            .formatted(delta.snapshot().id(), deletes.path()));
+        });
+    }
+
+    private long oldestRemoved() {
+        return delta.removed().stream()
+                .filter(FileEntry::isData)
+                .mapToLong(FileEntry::effectiveSequenceNumber)
+                .min()
+                .orElseThrow();
     }
 
     /** Among the base's delete files from a sequence number on that pass a test and may reach a removed file. */
