@@ -9,15 +9,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from conftest import Cluster
-from pyiceberg import manifest
+from deletes import commit_deletes
 from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
 from pyiceberg.table import ALWAYS_TRUE, FileScanTask, Table
-from pyiceberg.table.snapshots import Operation
 from pyiceberg.typedef import Record
-from pyiceberg.types import IntegerType, LongType
+from pyiceberg.types import LongType
 from test_catalog import ours
 from test_rows import WRITES, Write
 
@@ -174,16 +173,7 @@ def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, nam
     delete = described(
         table, path, 1, DataFileContent.EQUALITY_DELETES, equality_ids=[1], lower_bounds=three, upper_bounds=three
     )
-    # PyIceberg has no writer for a manifest of deletes.
-    with pytest.MonkeyPatch.context() as patch:
-        ids = manifest.DATA_FILE_TYPE[2].field_by_name("equality_ids").field_type
-        patch.setitem(vars(ids), "element_type", IntegerType())
-        header = manifest.ManifestWriterV2._meta.fget
-        patch.setattr(manifest.ManifestWriterV2, "content", lambda _: manifest.ManifestContent.DELETES)
-        patch.setattr(manifest.ManifestWriterV2, "_meta", property(lambda it: header(it) | {"content": "deletes"}))
-        with table.transaction() as transaction, transaction.update_snapshot().fast_append() as files:
-            files._operation = Operation.DELETE
-            files.append_data_file(delete)
+    commit_deletes(table, delete)
     if stock:
         table = load_catalog("plain", uri=cluster.uris[0]).load_table(name)
 

@@ -45,7 +45,7 @@ def write_files(table: TableMetadata, io: FileIO, rows: pa.Table) -> list[DataFi
 
     if not isinstance(rows, pa.Table):
         raise ValueError(f"Expected PyArrow table, got: {rows}")
-    rows = without_foreign_ids(rows, table.schema())
+    rows = without_foreign_ids(rows, table)
     downcast = Config().get_bool(DOWNCAST_NS_TIMESTAMP_TO_US_ON_WRITE) or False
     _check_pyarrow_schema_compatible(table.schema(), rows.schema, downcast, table.format_version)
     files = list(_dataframe_to_data_files(table, rows, io)) if len(rows) else []

@@ -12,10 +12,24 @@ from pyiceberg.io import pyarrow as stock
 from pyiceberg.manifest import DataFile, FileFormat
 from pyiceberg.partitioning import PartitionField, PartitionSpec
 from pyiceberg.schema import Schema
+from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform, VoidTransform
-from pyiceberg.types import ListType, MapType, NestedField, StructType
+from pyiceberg.types import (
+    BinaryType,
+    DoubleType,
+    FixedType,
+    FloatType,
+    ListType,
+    MapType,
+    NestedField,
+    StringType,
+    StructType,
+)
+
+from waybill.rows import foreign_columns
 
 _stock_read_deletes = stock._read_deletes
+_stock_describe_file = stock.parquet_file_to_data_file
 
 
 class _Projection(stock.ArrowProjectionVisitor):
@@ -70,15 +84,17 @@ def _offsets(lists: pa.Array) -> pa.Array:
 
 
 def _partition_values(
-    file: DataFile, projected: Schema, _table: Schema, spec: PartitionSpec | None, in_file: set[int]
+    file: DataFile, _selected: Schema, _table: Schema, spec: PartitionSpec | None, in_file: set[int]
 ) -> dict[int, Any]:
-    """For the columns that an imported file lacks. PyIceberg takes 0, false and an empty text for null."""
+    """For the columns that an imported file lacks.
+
+    PyIceberg takes 0, false and an empty text for null, and any value that a scan filters by without selecting.
+    """
     return {
         field.source_id: file.partition[position]
         for position, field in enumerate(spec.fields if spec else ())
         if isinstance(field.transform, IdentityTransform)
         and field.source_id not in in_file
-        and field.source_id in projected.field_ids
         and file.partition[position] is not None
     }
 
@@ -98,6 +114,30 @@ class _Statistics(stock.DataFileStatistics):
         return value
 
 
+def _describe_file(io: FileIO, table_metadata: TableMetadata, file_path: str) -> DataFile:
+    """For `add_files`. PyIceberg takes a file's bounds by the columns' names, though readers go by its field ids."""
+    with io.new_input(file_path).open() as stream:
+        parquet = pq.ParquetFile(stream)
+        if foreign := foreign_columns(parquet.schema.to_arrow_schema(), table_metadata):
+            raise ValueError(f"{file_path} has another table's field ids for {foreign}. Append its rows instead")
+        file = _stock_describe_file(io, table_metadata, file_path)
+        for position, field in enumerate(table_metadata.spec().fields):
+            if field.source_id in file.column_sizes and not isinstance(field.transform, VoidTransform):
+                _require_partition(parquet, field, table_metadata.schema(), file.partition[position])
+    return file
+
+
+def _require_partition(parquet: pq.ParquetFile, field: PartitionField, schema: Schema, stated: Any) -> None:
+    """Bounds leave out NaNs and texts of over 4 KB, so for those types only the rows can tell."""
+    kind = schema.find_type(field.source_id)
+    if not isinstance(kind, FloatType | DoubleType | StringType | BinaryType | FixedType):
+        return
+    source = str(schema.find_column_name(field.source_id))
+    values = stock._get_field_from_arrow_table(parquet.read([source]), source).unique().to_pylist()
+    if any(partition != stated for partition in map(field.transform.transform(kind), values)):
+        raise ValueError(f"Cannot tell a file's partition: its column {source} spans several. Append its rows instead")
+
+
 def _read_deletes(io: FileIO, file: DataFile) -> dict[str, pa.ChunkedArray]:
     """PyIceberg reads the paths as a dictionary, which Arrow cannot make from Trino's encoding."""
     if file.file_format != FileFormat.PARQUET:
@@ -115,4 +155,5 @@ def install() -> None:
         DataFileStatistics=_Statistics,
         _get_column_projection_values=_partition_values,
         _read_deletes=_read_deletes,
+        parquet_file_to_data_file=_describe_file,
     )

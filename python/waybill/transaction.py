@@ -12,9 +12,9 @@ from typing import TYPE_CHECKING, Any
 from pyiceberg.expressions import AlwaysFalse, AlwaysTrue, And, BooleanExpression, Not, Or
 from pyiceberg.expressions.parser import parse
 from pyiceberg.manifest import DataFileContent, ManifestContent, ManifestEntry
-from pyiceberg.table import CreateTableTransaction, StagedTable, Table, Transaction, UpsertResult
+from pyiceberg.table import ALWAYS_TRUE, CreateTableTransaction, StagedTable, Table, Transaction, UpsertResult
 from pyiceberg.table.metadata import TableMetadata
-from pyiceberg.table.refs import MAIN_BRANCH
+from pyiceberg.table.refs import MAIN_BRANCH, SnapshotRef
 from pyiceberg.table.snapshots import ADDED_DATA_FILES, Operation, Snapshot, Summary
 from pyiceberg.table.update import (
     AddSnapshotUpdate,
@@ -67,6 +67,8 @@ class WaybillTransaction(Transaction):
         self._additions = 0
         self._in_step = False
         self._step_branch = MAIN_BRANCH
+        # During a call that names no branch: how many updates came before it.
+        self._chain_start: int | None = None
         self._branches_read: set[str] = set()
         # By writer and branch: the number in its last snapshot, and the properties of a later call that made none.
         self._kept: dict[tuple[str, str | None], str | None] = {}
@@ -75,6 +77,8 @@ class WaybillTransaction(Transaction):
     @property
     def table_metadata(self) -> TableMetadata:
         metadata = without_class_to_load(update_table_metadata(self._planned_on(), self._updates))
+        if self._chain_start is not None:
+            metadata = _as_if_published(self._updates[self._chain_start :], metadata)
         return _as_read_on(self._step_branch, metadata) if self._in_step else metadata
 
     def _planned_on(self) -> TableMetadata:
@@ -88,11 +92,19 @@ class WaybillTransaction(Transaction):
     ) -> None:
         super().append(self._own(df), snapshot_properties, branch)
 
-    def overwrite(self, df: pa.Table, *arguments: Any, **options: Any) -> None:
-        super().overwrite(self._own(df), *arguments, **options)
+    def overwrite(
+        self,
+        df: pa.Table,
+        overwrite_filter: BooleanExpression | str = ALWAYS_TRUE,
+        snapshot_properties: dict[str, str] = EMPTY_DICT,
+        case_sensitive: bool = True,
+        branch: str | None = MAIN_BRANCH,
+    ) -> None:
+        with self._chained(branch):
+            super().overwrite(self._own(df), overwrite_filter, snapshot_properties, case_sensitive, branch)
 
     def _own(self, df: pa.Table) -> pa.Table:
-        return without_foreign_ids(df, self.table_metadata.schema())
+        return without_foreign_ids(df, self.table_metadata)
 
     def delete(
         self,
@@ -189,12 +201,24 @@ class WaybillTransaction(Transaction):
         self._in_step = True
         self._step_branch = branch or MAIN_BRANCH
         try:
-            yield
+            with self._chained(branch):
+                yield
         finally:
             self._in_step = False
         self._branches_read.add(branch or MAIN_BRANCH)
         self._steps.append(hashlib.sha256(f"{self._additions} {branch} {words}".encode()).hexdigest()[:8])
         self._note_run(snapshot_properties, branch)
+
+    @contextmanager
+    def _chained(self, branch: str | None) -> Iterator[None]:
+        """With no branch, PyIceberg builds each snapshot of a call on main, so that none has the call's result."""
+        outer = self._chain_start
+        if branch is None and outer is None:
+            self._chain_start = len(self._updates)
+        try:
+            yield
+        finally:
+            self._chain_start = outer
 
     def _note_run(self, snapshot_properties: dict[str, str], branch: str | None) -> None:
         writer = snapshot_properties.get(WRITER)
@@ -357,6 +381,14 @@ def _as_read_on(branch: str, metadata: TableMetadata) -> TableMetadata:
     snapshots = [each.model_copy(update=current) if each.snapshot_id in heads else each for each in metadata.snapshots]
     fallback = metadata.current_snapshot_id if branch in metadata.refs else None
     return metadata.model_copy(update={"snapshots": snapshots, "current_snapshot_id": fallback})
+
+
+def _as_if_published(staged: tuple[TableUpdate, ...], metadata: TableMetadata) -> TableMetadata:
+    added = [update.snapshot.snapshot_id for update in staged if isinstance(update, AddSnapshotUpdate)]
+    if not added:
+        return metadata
+    head = SnapshotRef.model_validate({"snapshot-id": added[-1], "type": "branch"})
+    return metadata.model_copy(update={"refs": metadata.refs | {MAIN_BRANCH: head}, "current_snapshot_id": added[-1]})
 
 
 def _reaches(delete: ManifestEntry, data: ManifestEntry) -> bool:

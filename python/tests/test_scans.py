@@ -1,0 +1,89 @@
+"""What reads show of old, staged and partly deleted versions."""
+
+import math
+
+import pyarrow as pa
+import pytest
+from conftest import Cluster
+from deletes import commit_deletes
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.types import LongType
+from test_catalog import ours
+from test_inherited_bugs import described, stored, table_by_hour, table_of
+
+ROWS = pa.table({"id": [1, 2], "kg": [5, 6]})
+
+
+def test_an_old_snapshot_is_filtered_by_its_own_columns(cluster: Cluster, name: str) -> None:
+    table = table_of(ROWS, cluster, name)
+    old = table.metadata.current_snapshot_id
+    table.manage_snapshots().create_tag(old, "old").commit()
+    table.update_schema().rename_column("kg", "net").commit()
+    table.update_schema().add_column("kg", LongType()).commit()
+
+    for scan in (
+        table.scan("kg = 5", snapshot_id=old),
+        table.scan("KG = 5", case_sensitive=False).use_ref("old"),
+        table.scan().use_ref("old").filter("id > 0 and not kg = 6"),
+        table.scan("net = 5", snapshot_id=old),
+    ):
+        assert scan.to_arrow().to_pylist() == [{"id": 1, "kg": 5}]
+    assert table.scan("kg = 5").count() == 0
+
+
+@pytest.mark.parametrize("rows", ["hr != 1", "not hr = 1", "hr not in (1, 5)", "hr is null"])
+def test_a_count_agrees_with_a_read_of_a_null_partition(cluster: Cluster, name: str, rows: str) -> None:
+    table = table_by_hour(cluster, name)
+    table.append(pa.table({"id": [1, 2, 3], "hr": [1, 2, None]}))
+
+    assert table.scan(rows).count() == len(table.scan(rows).to_arrow())
+
+
+def test_only_its_keys_let_a_scan_skip_an_equality_delete(cluster: Cluster, name: str) -> None:
+    table = table_of(ROWS, cluster, name)
+    path = stored(table, pa.table({"id": [1], "kg": [9]}, table.schema().as_arrow()))
+    row = {1: (1).to_bytes(8, "little"), 2: (9).to_bytes(8, "little")}
+    by_id = {"equality_ids": [1], "lower_bounds": row, "upper_bounds": row}
+    commit_deletes(table, described(table, path, 1, DataFileContent.EQUALITY_DELETES, **by_id))
+
+    assert table.scan("id = 2").count() == 1
+    with pytest.raises(ValueError, match="equality deletes"):
+        table.scan("kg = 5").to_arrow()
+
+
+@pytest.mark.parametrize("write", ["overwrite", "upsert"])
+def test_the_last_snapshot_of_a_staged_write_has_its_result(cluster: Cluster, name: str, write: str) -> None:
+    table = table_of(ROWS, cluster, name)
+    table.append(pa.table({"id": [3], "kg": [7]}))
+    main = table.metadata.current_snapshot_id
+    rows = pa.table({"id": [1, 3, 4], "kg": [10, 30, 40]})
+
+    getattr(table, write)(rows, ["id"] if write == "upsert" else "id in (1, 3)", branch=None)
+
+    assert table.refresh().metadata.current_snapshot_id == main
+    last = max(table.snapshots(), key=lambda snapshot: snapshot.sequence_number)
+    table.manage_snapshots().set_current_snapshot(last.snapshot_id).commit()
+    assert sorted(table.scan().to_arrow()["kg"].to_pylist()) == [6, 10, 30, 40]
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="PyIceberg looks for the column in the current schema")
+def test_a_delete_rewrites_a_file_whose_partition_column_was_dropped(cluster: Cluster, name: str) -> None:
+    table = table_by_hour(cluster, name)
+    table.append(pa.table({"id": [1, 2], "hr": [7, 7]}))
+    table.update_spec().remove_field("hr").commit()
+    table.update_schema().delete_column("hr").commit()
+
+    table.delete("id = 1")
+
+    assert table.scan().to_arrow().to_pylist() == [{"id": 2}]
+
+
+@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="PyIceberg finds a partition's rows by equality")
+def test_a_partition_may_be_nan(cluster: Cluster, name: str) -> None:
+    rows = pa.table({"kg": [1.0, math.nan]})
+    table = ours(*cluster.uris).create_table(name, rows.schema)
+    table.update_spec().add_identity("kg").commit()
+
+    table.append(rows)
+
+    assert table.scan().count() == 2

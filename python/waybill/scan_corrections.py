@@ -1,0 +1,74 @@
+"""Corrections to how PyIceberg plans a scan, on the terms of `corrections`."""
+
+import functools
+from collections.abc import Callable, Iterator
+from typing import Any
+
+from pyiceberg.expressions import And, BooleanExpression, Not, Or, Reference, UnboundPredicate
+from pyiceberg.expressions.visitors import ResidualEvaluator
+from pyiceberg.manifest import DataFile, DataFileContent
+from pyiceberg.schema import Schema
+from pyiceberg.table import DataScan, TableScan
+from pyiceberg.typedef import Record
+
+_stock_init = TableScan.__init__
+_stock_metrics_evaluator = DataScan._build_metrics_evaluator
+_stock_residual_for = ResidualEvaluator.residual_for
+
+_METRICS = ("value_counts", "null_value_counts", "nan_value_counts", "lower_bounds", "upper_bounds")
+
+
+@functools.wraps(_stock_init)  # PyIceberg copies a scan by this signature.
+def _init(scan: TableScan, *arguments: Any, **options: Any) -> None:
+    """PyIceberg shows an old snapshot's own columns, but filters it by those that have their names today."""
+    _stock_init(scan, *arguments, **options)
+    table = scan.table_metadata
+    snapshot = None if scan.snapshot_id is None else table.snapshot_by_id(scan.snapshot_id)
+    then = None if snapshot is None or snapshot.schema_id is None else table.schema_by_id(snapshot.schema_id)
+    if then is None:
+        return
+    old, new = _ids(then, scan.case_sensitive), _ids(table.schema(), scan.case_sensitive)
+    names = {name if scan.case_sensitive else name.lower() for name in _columns(scan.row_filter)}
+    if any(old[name] != new.get(name) for name in names & old.keys()):
+        scan.table_metadata = table.model_copy(update={"current_schema_id": then.schema_id})
+
+
+def _ids(schema: Schema, case_sensitive: bool) -> dict[str, int]:
+    return schema._name_to_id if case_sensitive else schema._lazy_name_to_id_lower
+
+
+def _columns(rows: BooleanExpression) -> Iterator[str]:
+    if isinstance(rows, And | Or):
+        yield from _columns(rows.left)
+        yield from _columns(rows.right)
+    elif isinstance(rows, Not):
+        yield from _columns(rows.child)
+    elif isinstance(rows, UnboundPredicate) and isinstance(rows.term, Reference):
+        yield rows.term.name
+
+
+def _metrics_evaluator(scan: DataScan) -> Callable[[DataFile], bool]:
+    """An equality delete takes rows by its keys alone. PyIceberg also skips it by its other columns, and shows them."""
+    may_match = _stock_metrics_evaluator(scan)
+    return lambda file: may_match(_keys_of(file) if file.content == DataFileContent.EQUALITY_DELETES else file)
+
+
+def _keys_of(deletes: DataFile) -> DataFile:
+    keys = deletes.equality_ids or ()
+    metrics: dict[str, Any] = {
+        name: {column: value for column, value in (getattr(deletes, name) or {}).items() if column in keys}
+        for name in _METRICS
+    }
+    return DataFile.from_args(record_count=deletes.record_count, **metrics)
+
+
+def _residual_for(evaluator: ResidualEvaluator, partition_data: Record) -> BooleanExpression:
+    """PyIceberg judges a null partition otherwise than its rows, so `count` would count rows that no read shows."""
+    has_null = any(partition_data[position] is None for position in range(len(partition_data)))
+    return evaluator.expr if has_null else _stock_residual_for(evaluator, partition_data)
+
+
+def install() -> None:
+    TableScan.__init__ = _init  # type: ignore
+    DataScan._build_metrics_evaluator = _metrics_evaluator  # type: ignore
+    ResidualEvaluator.residual_for = _residual_for  # type: ignore
