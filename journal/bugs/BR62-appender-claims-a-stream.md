@@ -1,6 +1,6 @@
 # BR62: an appender can claim a stream that has yet to commit
 
-**Open,** rank 2.
+**Partly fixed.** What is left has rank 2.
 
 **Found by** a model, testing grants and storage credentials at 60f72f1d.
 
@@ -9,6 +9,18 @@ An appender can also add a file that no reader can open, or name a live delete f
 
 **Cause.** `AppendOnly.requireOwnStreams` gives a stream to the first principal that names it. The catalog takes an appender's word for what its files hold.
 
-**Suggested fix, not tried.** Refuse an epoch, rather than call it done, if only another principal with `append` has claimed it. Read the footer of each file that an appender adds.
+**Fix.** The origin of an appender's run records who made it (`StreamOwner`). Another principal that sends that Spark epoch gets 422, and is not told that it has landed.
+Once the origin has lapsed, the stream's last committer stands in. A writer's runs were already kept by principal, and Flink's are known by their files.
 
-**Test.** `StolenStreamsTest.anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded` and `anAppenderCannotAddOneByteAsAParquetFile`. The delete file has none.
+**Test.** `StolenStreamsTest.anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded`.
+
+**Cost.** 16 bytes for each run of an appender. A query that moves to another principal gets 422 if it sends such an epoch again.
+
+**What stays open.** A stock sink searches the snapshots' summaries itself, and skips the commit without a request. The claim is the very request with which
+that job would have begun under `append`, so the catalog cannot refuse one and take the other. `aSinkThatLooksForItsLastEpochFindsNoOtherPrincipalsClaim` is expected to fail.
+
+| Option that was not built | Against it |
+| --- | --- |
+| A stream's first commit needs `write` | A Flink job gets a new id whenever it is submitted, so no sink could run under `append` |
+| Hide the claim from other principals | Summaries are in the metadata file, which all readers share, and a stream could not be handed over |
+| Keep Spark's runs by principal | A query that moves to another principal would double an epoch |

@@ -1,7 +1,5 @@
 # Going back to 6335daf gives a lowered grant back for good
 
-**Open,** rank 2.
-
 **Found by** a model, testing the operator's tools on one node at 60f72f1d. It showed in two runs of two. The cause is from reading.
 
 **How it showed.**
@@ -15,6 +13,9 @@
 
 **Cause.** 6335daf does not read the notices of a lowering, yet writes the `REPEATED` row, which `Revocations.areRepeated` believes. Any new kind of notice has this hole after going back to a release that lacks it.
 
-**Suggested fix, not tried.** Give that row an edition, so that an upgraded cluster reads the notices once more.
+**Fix.** A second row, `LOWERINGS_REPEATED`, says that the notices of lowerings have been read. Where only the first row is current, a node reads just those.
+An edition inside the old row would have had old and new nodes overwrite each other during an upgrade. Reading all notices again would have repeated every later drill's removals.
 
-**Test.** `RevocationsTest.anUpgradeRepeatsALoweringThatAnEarlierReleasesRestoreMissed`. It writes the row as 6335daf does, and does not run that release.
+**Test.** `RevocationsTest.anUpgradeRepeatsALoweringThatAnEarlierReleasesRestoreMissed` and `thatUpgradeDoesNotRepeatALaterDrillsRemoval`. They write the row as 6335daf does, and do not run that release.
+
+**Cost.** A cluster that was ever restored reads those notices once at its upgrade, and answers 503 until then. It also removes a grant that a drill has lowered since.

@@ -16,9 +16,6 @@ class StolenStreamsTest extends OnOneTable {
             Map.of("spark.sql.streaming.queryId", "query", "spark.sql.streaming.epochId", "0");
 
     @Test
-    @ExpectedToFail(
-            value = "A stream belongs to whoever names it first, and its job's epoch then passes for a rerun",
-            withExceptions = AssertionError.class)
     void anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded() {
         append(Principal.named("other"), newFile(), FIRST_EPOCH);
         DataFile rows = newFile();
@@ -31,7 +28,28 @@ class StolenStreamsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "A stream's owner is kept by name, and not by id", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A stream's first commit looks the same from its job and from any other appender",
+            withExceptions = AssertionError.class)
+    void aSinkThatLooksForItsLastEpochFindsNoOtherPrincipalsClaim() {
+        append(Principal.named("other"), newFile(), FIRST_EPOCH);
+
+        table.refresh();
+        assertThat(table.snapshots()).noneMatch(it -> it.summary().entrySet().containsAll(FIRST_EPOCH.entrySet()));
+    }
+
+    @Test
+    void anAppendersOwnRerunIsDone() {
+        checkState(append(Principal.named("job"), newFile(), FIRST_EPOCH) == 200);
+        DataFile again = newFile();
+
+        assertThat(append(Principal.named("job"), again, FIRST_EPOCH)).isEqualTo(200);
+
+        table.refresh();
+        assertThat(Lake.live(table, "main")).doesNotContain(again.location());
+    }
+
+    @Test
     void aStreamDoesNotPassToALaterPrincipalOfTheSameName() {
         checkState(append(new Principal("etl", "etl#1", 0), newFile(), checkpoint(1)) == 200);
         checkState(append(Principal.named("other"), newFile(), checkpoint(1000)) == 403);

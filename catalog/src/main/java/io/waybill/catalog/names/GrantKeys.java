@@ -5,7 +5,6 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.iceberg.catalog.TableIdentifier;
 
 /** Where grants are in the ledger. What they say is the server's business. */
 public final class GrantKeys {
@@ -25,10 +24,6 @@ public final class GrantKeys {
         Packer key = heldBy(holder).text(table);
         namespace.forEach(key::text);
         return key.pack();
-    }
-
-    static byte[] of(String holder, TableIdentifier name) {
-        return of(holder, List.of(name.namespace().levels()), name.name());
     }
 
     /** Every principal and group that has a grant, at one seek for each. */

@@ -174,7 +174,7 @@ public final class Names {
         }
     }
 
-    private static Packer write(Namespace namespace, Packer out) {
+    static Packer write(Namespace namespace, Packer out) {
         out.number(namespace.length());
         for (String level : namespace.levels()) {
             out.text(level);

@@ -61,6 +61,7 @@ public final class Namespaces {
             put(transaction, parent, Map.of());
             created.addFirst(parent);
         }
+        created.forEach(it -> new LeftGrants(transaction, it).admit(null));
         created.forEach(it -> transaction.announce(Event.of(Event.Kind.CREATE_NAMESPACE, it, List.of())));
         return Outcome.done(describe(namespace, locations.addTo(namespace, properties)));
     }
@@ -97,6 +98,7 @@ public final class Namespaces {
             throw new Refusal(Problem.NAMESPACE_NOT_EMPTY, "Namespace " + namespace + " is not empty");
         }
         transaction.delete(Names.key(namespace));
+        new LeftGrants(transaction, namespace).leave();
         transaction.announce(Event.of(Event.Kind.DROP_NAMESPACE, namespace, List.of()));
         return Outcome.done();
     }

@@ -80,11 +80,11 @@ public final class TableNames {
                                 Problem.UNPROCESSABLE,
                                 "Cannot bring back " + name + ": its file " + missing + " is gone"));
         Names.take(transaction, name, Names.tableRow(chosen.table.id()));
-        new LeftGrants(transaction, name).admit(chosen.uuid());
         chosen.drop.undo(transaction);
         Placement placement = Placement.of(chosen.table.definition().metadata());
         // It names no directory that it did not have, so its caller need not be an admin.
         new Overlaps(transaction, true).bringBack(name.namespace(), chosen.table.id(), placement, List.of());
+        new LeftGrants(transaction, name).admit(chosen.uuid());
         transaction.put(CheckRow.key(chosen.table.id()), CheckRow.unchecked(chosen.drop.atMillis()));
         new Changed(chosen.table.id(), name).record(transaction);
         transaction.announce(Event.of(Event.Kind.UNDROP_TABLE, name, chosen.uuid()));

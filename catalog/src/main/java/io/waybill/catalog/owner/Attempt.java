@@ -8,6 +8,7 @@ import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Overlaps;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Problem;
@@ -278,6 +279,7 @@ final class Attempt {
                             beganMillis,
                             besideOldNodes,
                             transaction::require));
+            takeNames(made);
             rebased = drafts.values().stream().anyMatch(Draft::isRebased);
             Lane first = targets.getFirst().lane();
             return new Decision(
@@ -293,6 +295,15 @@ final class Attempt {
             Refusal safe = safeToActOn(refusal, drafts);
             lostRace = safe.isLostRace();
             return Decision.fresh(Outcome.refused(safe));
+        }
+    }
+
+    private void takeNames(Map<Lane, TableState> made) {
+        try {
+            targets.forEach(target -> target.takeName(requireNonNull(made.get(target.lane())), transaction));
+        } catch (LeftGrants.InTheWay handedBack) {
+            step.uploads().discard();
+            throw handedBack;
         }
     }
 

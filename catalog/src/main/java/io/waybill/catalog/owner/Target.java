@@ -307,10 +307,7 @@ final class Target {
             repeats.requireNoResend(draft);
         }
         repeats.record(draft, extras);
-        if (creates() && namedId == null) {
-            new LeftGrants(transaction, name)
-                    .admit(draft.definition().metadata().uuid());
-        } else if (change.naming() == TableChange.Naming.RELEASE) {
+        if (change.naming() == TableChange.Naming.RELEASE) {
             new LeftGrants(transaction, name)
                     .leave(draft.definition().metadata().uuid(), caller);
         }
@@ -339,6 +336,14 @@ final class Target {
         }
         new Changed(table.id(), name).record(transaction);
         return table;
+    }
+
+    /** @throws LeftGrants.InTheWay if an earlier table's grants would open the one that it has made */
+    void takeName(TableState table, Transaction transaction) {
+        if (creates() && namedId == null) {
+            new LeftGrants(transaction, name())
+                    .admit(table.definition().metadata().uuid());
+        }
     }
 
     /** The snapshots of a table that is registered were committed elsewhere, by nobody known. */

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three secured nodes. Each test has a namespace with the table {@code t}, and a reader of that table alone. */
 class LeftGrantsTest {
@@ -178,9 +177,6 @@ class LeftGrantsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the grants on tables and views are marked as left",
-            withExceptions = AssertionError.class)
     void aDroppedNamespacesGrantsOpenNoLaterNamespace() {
         Namespace project = Namespace.of(team + "project");
         admin.createNamespace(project);
@@ -194,10 +190,24 @@ class LeftGrantsTest {
         assertThat(load.status()).isEqualTo(403);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDroppedParentThatComesBackWithAChildIsOpenOnlyIfGrantedSince(boolean isGrantedSince) {
+        Namespace parent = Namespace.of(team + "parent");
+        admin.createNamespace(parent);
+        cluster.waybill("grant", "set", team, "read", "--namespace", parent.toString());
+        checkState(admin.dropNamespace(parent));
+        if (isGrantedSince) {
+            cluster.waybill("grant", "set", team, "read", "--namespace", parent.toString());
+        }
+
+        admin.createNamespace(Namespace.of(parent.toString(), "child"));
+
+        assertThat(cluster.withToken(reader, 1).get("/v1/namespaces/" + parent).status())
+                .isEqualTo(isGrantedSince ? 200 : 403);
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "Any rename by the principal that freed the name is a swap",
-            withExceptions = AssertionError.class)
     void aMoveFromAnotherNamespaceIsNoSwap() {
         TableIdentifier unrelated = TableIdentifier.of(team + "closed", "t");
         admin.createNamespace(unrelated.namespace());
@@ -210,9 +220,6 @@ class LeftGrantsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The grants end before the transaction's other tables are checked",
-            withExceptions = AssertionError.class)
     void aRefusedTransactionEndsNone() {
         create("z");
         free("drop");

@@ -122,7 +122,6 @@ class SignedAccessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Any grant opens the whole node's metrics", withExceptions = AssertionError.class)
     void aGrantOnOneNamespaceDoesNotOpenTheMetrics() {
         assertThat(writer.get("/metrics").status()).isEqualTo(403);
     }

@@ -268,7 +268,7 @@ final class Replication implements AutoCloseable {
             upgradeHold.owe(timeAtStart);
         }
         store.raiseFormat();
-        KnownHosts hosts = new KnownHosts(config, engine, marks);
+        KnownHosts hosts = new KnownHosts(config, engine, leadership, marks);
         Surveyor surveyor =
                 new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, leaps, hosts);
         Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, applyLag);

@@ -18,7 +18,6 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TlsTest {
     @TempDir
@@ -84,9 +83,6 @@ class TlsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A founder's host is admitted for as long as the setting 'members' lists it",
-            withExceptions = AssertionError.class)
     void aRemovedFoundersCertificateIsRefused() throws Exception {
         KeyStore removed = selfSigned("removed");
         KeyStore heir = selfSigned("heir", "127.0.0.2");

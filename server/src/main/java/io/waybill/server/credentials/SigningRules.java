@@ -105,7 +105,10 @@ record SigningRules(Permit permit, List<String> kmsKeys) {
     private Map<String, String> guardsOfWrite(StorageRequest request) {
         Map<String, String> guards = new HashMap<>();
         if (request.method().equals("PUT")) {
-            guards.put("x-amz-meta-snowball-auto-extract", "false");
+            // Amazon reportedly refuses user metadata on a part, and MinIO unpacks no part.
+            if (operationOf(request).equals("PUT")) {
+                guards.put("x-amz-meta-snowball-auto-extract", "false");
+            }
             if (!request.headers().containsKey(COPY_SOURCE)) {
                 guards.put("x-amz-copy-source-if-match", "\"no-copy\"");
             }

@@ -92,7 +92,8 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
         Function<Rules, List<Condition.StartsWith>> basis =
                 current -> cleared(request, needs, current).caller().clearance().basis();
         return CompletableFuture.allOf(needs.stream()
-                        .flatMap(need -> need.scope().identifier().stream())
+                        .flatMap(need -> need.scope().created())
+                        .flatMap(scope -> scope.name().stream())
                         .map(name -> CompletableFuture.runAsync(
                                 () -> editor.endLeftGrants(request.caller().principal(), name, basis), Threads.VIRTUAL))
                         .toArray(CompletableFuture[]::new))

@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +112,7 @@ final class Revocations {
 
     /**
      * Whether storage shows a revocation that this node lacks, of what lets a principal see the monitoring. That takes the
-     * admin's grant on the catalog, or any grant.
+     * admin's grant on the catalog, or one that opens the metrics, or any grant, whichever is the most that it has.
      *
      * @param ifSilent the answer if storage gives none
      */
@@ -124,15 +125,18 @@ final class Revocations {
                 .filter(grant ->
                         grant.level() == Grant.Level.ADMIN && grant.scope().equals(Scope.CATALOG))
                 .toList();
-        List<List<String>> grants = (admin.isEmpty() ? held : admin)
-                .stream()
-                        .limit(MAX_GRANTS_LOOKED_UP)
-                        .map(grant -> Stream.concat(
-                                        subjectsOf(grant).stream(),
-                                        subjectsOfGroup(requireNonNull(holders.get(grant.principal()))))
-                                .map(this::nextNotice)
-                                .toList())
-                        .toList();
+        List<Grant> metrics = held.stream()
+                .filter(grant -> List.of(Scope.CATALOG, Scope.METRICS).contains(grant.scope()))
+                .toList();
+        List<Grant> most = !admin.isEmpty() ? admin : !metrics.isEmpty() ? metrics : held;
+        List<List<String>> grants = most.stream()
+                .limit(MAX_GRANTS_LOOKED_UP)
+                .map(grant -> Stream.concat(
+                                subjectsOf(grant).stream(),
+                                subjectsOfGroup(requireNonNull(holders.get(grant.principal()))))
+                        .map(this::nextNotice)
+                        .toList())
+                .toList();
         List<String> own = List.of(
                 nextNotice(Account.key(principal.name())),
                 nextNotice(RuleRows.grantsOf(principal.name()).pack()));
@@ -170,7 +174,7 @@ final class Revocations {
 
     /** Whether this node's rows lack no revocation that a restore has lost. */
     boolean areRepeated() {
-        return Gap.endOf(ledger) == 0 || Arrays.equals(ledger.rows().get(RuleRows.REPEATED), restore());
+        return Gap.endOf(ledger) == 0 || Arrays.equals(ledger.rows().get(RuleRows.LOWERINGS_REPEATED), restore());
     }
 
     /** Completes once they lack none. */
@@ -191,15 +195,24 @@ final class Revocations {
     private void tryToRepeatLost(byte[] restore) {
         Transaction transaction = new Transaction(ledger.rows());
         var _ = transaction.get(RuleRows.VERSION);
-        if (Arrays.equals(transaction.get(RuleRows.REPEATED), restore)) {
+        if (Arrays.equals(transaction.get(RuleRows.LOWERINGS_REPEATED), restore)) {
             return;
         }
+        Rules rules = ledger.read(RuleRows::read);
+        // Notices that were read at the restore are not read again, since a drill may have left more of them by now.
+        boolean lacksOnlyLowerings = Arrays.equals(transaction.get(RuleRows.REPEATED), restore);
         List<Subject> lost = new Parallel(Threads.VIRTUAL)
-                .map(subjects(ledger.read(RuleRows::read)), this::ifLost).stream()
+                        .map(
+                                lacksOnlyLowerings
+                                        ? ofGrants(rules, grant -> levelsAbove(Grant.Level.READ, grant))
+                                        : subjects(rules),
+                                this::ifLost)
+                        .stream()
                         .flatMap(List::stream)
                         .toList();
         lost.forEach(subject -> transaction.edit(subject.end));
         transaction.put(RuleRows.REPEATED, restore);
+        transaction.put(RuleRows.LOWERINGS_REPEATED, restore);
         transaction.put(RuleRows.VERSION, RuleRows.newVersion());
         if (ledger.propose(transaction.command(null)).join() instanceof Verdict.Applied) {
             lost.stream()
@@ -210,15 +223,20 @@ final class Revocations {
         ledger.sync().join();
     }
 
-    /** Removals come last, since they outweigh a new secret. */
-    private List<Subject> subjects(Rules rules) {
+    private static List<Subject> ofGrants(Rules rules, Function<Grant, List<byte[]>> keys) {
         List<Subject> subjects = new ArrayList<>();
         for (Grant grant : rules.grants()) {
             byte[] key = RuleRows.key(grant);
             String description = "the grant of %s on %s".formatted(grant.principal(), grant.scope());
-            subjectsOf(grant)
+            keys.apply(grant)
                     .forEach(subject -> subjects.add(new Subject(subject, description, List.of(new Edit.Delete(key)))));
         }
+        return subjects;
+    }
+
+    /** Removals come last, since they outweigh a new secret. */
+    private static List<Subject> subjects(Rules rules) {
+        List<Subject> subjects = ofGrants(rules, Revocations::subjectsOf);
         for (Account account : rules.accounts().values()) {
             Account locked = new Account(
                     account.name(), account.id(), Tokens.hash(UUID.randomUUID().toString()));

@@ -24,7 +24,6 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.MetadataJson;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.iceberg.catalog.TableIdentifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,10 +139,8 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                             .forEach(level -> rules.revocations().countEarlier(transaction, level));
                 }
                 transaction.edit(List.of(RuleRows.put(grant)));
-                // Set on a free name, it is meant for the next table.
-                grant.scope()
-                        .identifier()
-                        .ifPresent(name -> transaction.delete(LeftGrants.keyOf(name, grant.principal())));
+                // Set on a free name, it is meant for the next table or namespace.
+                grant.scope().name().ifPresent(name -> transaction.delete(LeftGrants.keyOf(name, grant.principal())));
                 if (grant.level() == Level.ADMIN && grant.scope().equals(Scope.CATALOG)) {
                     return Effect.UNCONFINES;
                 }
@@ -164,12 +161,12 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     }
 
     /**
-     * Ends the {@link LeftGrants} that keep a principal from giving a name to another table. Their marks go last, so
+     * Ends the {@link LeftGrants} that keep a principal from using a name again. Their marks go last, so
      * that no request gets the name while a node may have a copy of one.
      *
      * @param basis the rules that allow that change
      */
-    void endLeftGrants(Principal author, TableIdentifier name, Function<Rules, List<Condition.StartsWith>> basis) {
+    void endLeftGrants(Principal author, LeftGrants.Name name, Function<Rules, List<Condition.StartsWith>> basis) {
         Transaction look = new Transaction(ledger.rows());
         basis.apply(rules.current().join()).forEach(look::require);
         List<LeftGrants.Mark> marks = new LeftGrants(look, name).inTheWayOf(author.name());

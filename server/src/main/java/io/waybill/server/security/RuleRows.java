@@ -34,6 +34,9 @@ final class RuleRows {
     /** The time of the last restore whose lost {@link Revocations} have been repeated. */
     static final byte[] REPEATED = kind('c').pack();
 
+    /** The same for lowered grants. Releases that know no notice of those write {@link #REPEATED} too. */
+    static final byte[] LOWERINGS_REPEATED = kind('c').tag('L').pack();
+
     private RuleRows() {}
 
     static byte[] newVersion() {

@@ -3,10 +3,12 @@ package io.waybill.server.security;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.catalog.names.LeftGrants;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
-import org.apache.iceberg.catalog.TableIdentifier;
 
 /**
  * The whole catalog, a namespace with all that is below it, or one table or view.
@@ -15,6 +17,9 @@ import org.apache.iceberg.catalog.TableIdentifier;
  */
 record Scope(List<String> namespace, String table) {
     static final Scope CATALOG = new Scope(List.of(), "");
+
+    /** Whoever may read this namespace may read the metrics. It need not exist, so a scraper needs no access to a table. */
+    static final Scope METRICS = new Scope(List.of("none"), "");
 
     private static final int MAX_LEVELS = 32;
     private static final int MAX_NAME_LENGTH = 1024;
@@ -39,11 +44,19 @@ record Scope(List<String> namespace, String table) {
         return name;
     }
 
-    /** Empty unless it is one table or view, of a name that Iceberg can hold. */
-    Optional<TableIdentifier> identifier() {
-        return table.isEmpty() || namespace.stream().anyMatch(level -> level.contains("\0"))
+    /** Empty for the catalog, and for a name that Iceberg cannot hold. */
+    Optional<LeftGrants.Name> name() {
+        return namespace.isEmpty() || namespace.stream().anyMatch(level -> level.contains("\0"))
                 ? Optional.empty()
-                : Optional.of(TableIdentifier.of(Namespace.of(namespace.toArray(String[]::new)), table));
+                : Optional.of(new LeftGrants.Name(Namespace.of(namespace.toArray(String[]::new)), table));
+    }
+
+    /** What creating it may create: itself, and for a namespace its parents too. */
+    Stream<Scope> created() {
+        return table.isEmpty()
+                ? IntStream.rangeClosed(1, namespace.size())
+                        .mapToObj(depth -> new Scope(namespace.subList(0, depth), ""))
+                : Stream.of(this);
     }
 
     @Override

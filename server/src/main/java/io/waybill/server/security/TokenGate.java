@@ -87,7 +87,9 @@ record TokenGate(Tokens tokens, RuleBook rules, BooleanSupplier hasLeader) imple
     private CompletableFuture<Principal> check(Route route, Bearer bearer) {
         Function<Rules, Principal> check = current -> {
             Principal principal = tokens.requireValid(current, bearer);
-            if (route.access() != Access.WRITER && !isOperatorsChange(route)) {
+            if (route.path().equals("/metrics")) {
+                var _ = current.require(principal, Level.READ, Scope.METRICS);
+            } else if (route.access() != Access.WRITER && !isOperatorsChange(route)) {
                 var _ = current.require(principal, levelFor(route), Scope.CATALOG);
             }
             return principal;

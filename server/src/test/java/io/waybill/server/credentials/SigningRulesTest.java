@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which requests are signed for a table in {@code s3://lake/db/t} that used to be in {@code s3://lake/old}. Nothing is sent. */
 class SigningRulesTest {
@@ -162,9 +161,6 @@ class SigningRulesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The guard against MinIO's unpacking goes on every PUT, and Amazon reportedly refuses it on a part",
-            withExceptions = AssertionError.class)
     void aPartOfAnUploadIsSignedWithoutUserMetadata() {
         StorageRequest part = parse("PUT", STORE + "/lake/db/t/f?uploadId=u&partNumber=1", Map.of());
 

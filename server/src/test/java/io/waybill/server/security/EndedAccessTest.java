@@ -162,9 +162,19 @@ class EndedAccessTest {
     void aNodeThatIsCutOffShowsNoMonitoringOnceTheLastGrantHasEnded(String first, String last) {
         String token = cutOffAfterLogin(on(first, Grant.Level.READ), on(last, Grant.Level.READ));
         elsewhere.set(ADMIN, on(first, Grant.Level.NONE));
-        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);
+        assertThat(call("GET /v1/nodes", Access.READER, token, () -> {})).isEqualTo(204);
 
         elsewhere.set(ADMIN, on(last, Grant.Level.NONE));
+
+        assertThat(call("GET /v1/nodes", Access.READER, token, () -> {})).isEqualTo(503);
+    }
+
+    @Test
+    void aNodeThatIsCutOffShowsNoMetricsOnceTheirGrantHasEnded() {
+        String token = cutOffAfterLogin(on("a", Grant.Level.READ), on("none", Grant.Level.READ));
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(204);
+
+        elsewhere.set(ADMIN, on("none", Grant.Level.NONE));
 
         assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(503);
     }
@@ -175,7 +185,7 @@ class EndedAccessTest {
 
         elsewhere.remove(ADMIN, "ops");
 
-        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(503);
+        assertThat(call("GET /v1/nodes", Access.READER, token, () -> {})).isEqualTo(503);
     }
 
     @Test

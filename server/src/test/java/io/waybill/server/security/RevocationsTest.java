@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Access that was taken away after a backup does not come back with it. */
 class RevocationsTest {
@@ -321,9 +320,6 @@ class RevocationsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The row by which an earlier release says that it has read the notices is believed",
-            withExceptions = AssertionError.class)
     void anUpgradeRepeatsALoweringThatAnEarlierReleasesRestoreMissed() {
         editor.add(ADMIN, "etl", Tokens.hash("secret"));
         grant("etl", Level.ADMIN);
@@ -337,6 +333,21 @@ class RevocationsTest {
         ledger.propose(new Command(null, List.of(), List.of(repeated))).join();
 
         assertThat(book.current().join().grants()).extracting(Grant::level).doesNotContain(Level.ADMIN);
+    }
+
+    @Test
+    void thatUpgradeDoesNotRepeatALaterDrillsRemoval() {
+        editor.add(ADMIN, "etl", Tokens.hash("secret"));
+        grant("etl", Level.ADMIN);
+        RuleEditor drill = editor;
+        restore(backUp());
+        ledger.propose(Takeover.of(ledger)).join();
+        Edit repeated = new Edit.Put(RuleRows.REPEATED, Longs.toByteArray(Gap.endOf(ledger)));
+        ledger.propose(new Command(null, List.of(), List.of(repeated))).join();
+
+        drill.remove(ADMIN, "etl");
+
+        assertThat(book.current().join().grants()).extracting(Grant::level).containsExactly(Level.ADMIN);
     }
 
     /** An admin's grant is changed on a restored cluster and on the old one, and then the restored one takes over. */

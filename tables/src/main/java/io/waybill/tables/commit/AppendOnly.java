@@ -2,7 +2,6 @@ package io.waybill.tables.commit;
 
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
-import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.HashMap;
@@ -52,15 +51,6 @@ public final class AppendOnly {
             }
             default -> false;
         };
-    }
-
-    /** A sink skips its commits up to the last checkpoint that it finds, whoever wrote that. */
-    static void requireOwnStreams(Draft draft, List<Addition> additions) {
-        if (additions.stream()
-                .flatMap(addition -> SinkCheckpoints.claimedBy(addition.summary(), draft.lineage()))
-                .anyMatch(last -> !last.principal().equals(draft.committer()))) {
-            throw refusal("sets the checkpoint of what may be another principal's stream");
-        }
     }
 
     /** Judges the changed draft, since a rebase chooses the snapshots' parents and may keep a branch's retention. */

@@ -29,7 +29,6 @@ public record Confined(Change change, Function<TableMetadata, Territory> homeOf,
     public void applyTo(Draft draft, Uploads uploads) {
         AppendOnly limit = appendsOnly ? new AppendOnly(draft, updates()) : null;
         if (appendsOnly) {
-            AppendOnly.requireOwnStreams(draft, additions());
             draft.forbidBackdating();
         }
         applyInTerritory(draft, uploads);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param line the snapshot's {@linkplain Ancestry line}, or 0 if the row was written before lines were kept
  * @param hasUpserted whether the stream has ever committed delete files
  * @param principal the name of whoever committed it, or empty if that is not known
+ * @param principalId its id, which earlier releases left empty
  */
 public record SinkCheckpoint(
         String stream,
@@ -32,7 +33,8 @@ public record SinkCheckpoint(
         String branch,
         long line,
         boolean hasUpserted,
-        String principal) {
+        String principal,
+        String principalId) {
     public static final String KAFKA_OFFSETS = "kafka.connect.offsets.";
 
     /** Each stream's last commit to each branch. */
@@ -77,6 +79,11 @@ public record SinkCheckpoint(
         return requireNonNullElse(Longs.tryParse(position.substring(position.lastIndexOf(' ') + 1)), Runs.NONE);
     }
 
+    /** A name can pass to a later principal, so it counts only where no id was kept. */
+    public boolean isBy(String name, String id) {
+        return principalId.isEmpty() ? principal.equals(name) : principalId.equals(id);
+    }
+
     public boolean isSparks() {
         return position.startsWith("epoch ");
     }
@@ -115,6 +122,7 @@ public record SinkCheckpoint(
                 in.hasMore() ? in.text() : SnapshotRef.MAIN_BRANCH,
                 in.hasMore() ? in.number() : 0,
                 in.hasMore() && in.flag(),
+                in.hasMore() ? in.text() : "",
                 in.hasMore() ? in.text() : "");
     }
 
@@ -125,6 +133,7 @@ public record SinkCheckpoint(
                 .number(line)
                 .flag(hasUpserted)
                 .text(principal)
+                .text(principalId)
                 .pack();
     }
 

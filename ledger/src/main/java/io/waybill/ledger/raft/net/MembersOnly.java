@@ -3,6 +3,8 @@ package io.waybill.ledger.raft.net;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import com.google.common.net.InetAddresses;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -19,7 +22,7 @@ import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLPeerUnverifiedException;
 
-/** Closes a TLS connection at its first bytes, unless the caller's certificate names the host of a member. */
+/** Closes a TLS connection unless the caller's certificate names the host of a member, at its first bytes and from then on. */
 public final class MembersOnly extends ChannelInboundHandlerAdapter {
     /** Says whether any member's host passes a test. It must not block. */
     public interface Hosts {
@@ -29,23 +32,41 @@ public final class MembersOnly extends ChannelInboundHandlerAdapter {
     private static final int DNS_NAME = 2;
     private static final int IP_ADDRESS = 7;
 
+    /** Lets a node that removes itself hear the answer, and this node learn of a member that it has missed. */
+    private static final Duration GRACE = Duration.ofSeconds(10);
+
+    private static final Duration BETWEEN_CHECKS = Duration.ofSeconds(1);
+
     private final Hosts hosts;
+    private final Stopwatch sinceAdmitted;
 
     MembersOnly(Hosts hosts) {
+        this(hosts, Ticker.systemTicker());
+    }
+
+    MembersOnly(Hosts hosts, Ticker ticker) {
         this.hosts = hosts;
+        this.sinceAdmitted = Stopwatch.createUnstarted(ticker);
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-        List<String> names = callersNames(context);
-        if (hosts.anyMatch(host -> names.stream().anyMatch(name -> covers(name, host)))) {
-            context.pipeline().remove(this);
+        if (!wasAdmittedWithin(BETWEEN_CHECKS)
+                && hosts.anyMatch(host -> callersNames(context).stream().anyMatch(name -> covers(name, host)))) {
+            sinceAdmitted.reset().start();
+        }
+
+        if (wasAdmittedWithin(GRACE)) {
             context.fireChannelRead(bytes);
         } else {
             ReferenceCountUtil.release(bytes);
-            context.fireExceptionCaught(
-                    new SecurityException("Its certificate is for " + names + ", and no member is there"));
+            context.fireExceptionCaught(new SecurityException(
+                    "Its certificate is for " + callersNames(context) + ", and no member is there"));
         }
+    }
+
+    private boolean wasAdmittedWithin(Duration time) {
+        return sinceAdmitted.isRunning() && sinceAdmitted.elapsed().compareTo(time) < 0;
     }
 
     /** No stricter than the check that a caller makes of the same certificate. */

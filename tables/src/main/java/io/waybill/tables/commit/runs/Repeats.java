@@ -8,6 +8,7 @@ import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
+import io.waybill.tables.commit.Confined;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
@@ -51,6 +52,7 @@ public final class Repeats {
     private final List<Addition> additions;
     private final List<String> statisticsFiles;
     private final String principal;
+    private final StreamOwner owner;
     private final Moves moves;
 
     /** Whether the catalog finds the parent, as for an append. Otherwise a snapshot that names none has none. */
@@ -78,6 +80,7 @@ public final class Repeats {
         this.additions = change.additions();
         this.statisticsFiles = change.statisticsFiles();
         this.principal = principal;
+        this.owner = new StreamOwner(principal, change instanceof Confined confined && confined.appendsOnly());
         this.choosesParent = change.updates().isEmpty();
         this.moves = new Moves(change.updates(), additions);
         for (Addition addition : additions) {
@@ -174,6 +177,7 @@ public final class Repeats {
 
     /** Records the snapshots, which the draft has just added. */
     public void record(Draft draft, List<Long> extras) {
+        owner.requireOwnStreams(draft, additions);
         FileGuard.noteSeen(draft, statisticsFiles);
         Lineage table = draft.lineage();
         // A run of several snapshots is there only if the last of them is.
@@ -218,10 +222,10 @@ public final class Repeats {
             completed.addAll(pieces.get(i));
             Origin origin = new Origin(
                     addition.branch(),
-                    completed.isEmpty() ? extras : RunFiles.addedTo(extras, addition, additions),
+                    completed.isEmpty() ? extras : RunFiles.addedTo(owner.signed(extras), addition, additions),
                     completed.stream().distinct().toList());
             Witnesses.of(table, addition).ifPresent(Witnesses::record);
-            record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis());
+            record(table, addition.snapshotId(), addition.summary(), origin, draft.nowMillis(), principal);
         }
     }
 
@@ -320,8 +324,19 @@ public final class Repeats {
         return additionsById.containsKey(snapshotId);
     }
 
+    /** Records a snapshot that was committed elsewhere, by nobody known. */
     public static void record(
             Lineage table, long snapshotId, Map<String, String> summary, Origin origin, long atMillis) {
+        record(table, snapshotId, summary, origin, atMillis, "");
+    }
+
+    private static void record(
+            Lineage table,
+            long snapshotId,
+            Map<String, String> summary,
+            Origin origin,
+            long atMillis,
+            String principal) {
         WriterSteps.addedTo(origin, summary, table).record(table, snapshotId);
         Long checkpoint = RunRule.checkpointIn(summary);
         for (Run run : origin.runs()) {
@@ -332,7 +347,7 @@ public final class Repeats {
             }
         }
         if (origin.branch() != null) {
-            SinkCheckpoints.record(table, snapshotId, summary, origin.branch(), atMillis);
+            SinkCheckpoints.record(table, snapshotId, summary, origin.branch(), atMillis, principal);
         }
     }
 
@@ -412,6 +427,7 @@ public final class Repeats {
             if (receipt != null) {
                 rule.requireWhole(run, receipt);
                 Origin first = Origin.of(table, receipt.snapshotId());
+                owner.requireNoOthersClaim(table, addition, run, first);
                 if (!WriterSteps.wereMade(addition.summary(), first)) {
                     throw Refusal.alreadyCommitted(
                             run.describe() + " has landed, but may have been another change: it is not known to have"

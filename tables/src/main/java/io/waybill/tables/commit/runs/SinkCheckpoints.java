@@ -109,7 +109,7 @@ public final class SinkCheckpoints {
     }
 
     /** The last commits of the streams that would take a snapshot with this summary for their own. */
-    public static Stream<SinkCheckpoint> claimedBy(Map<String, String> summary, Lineage table) {
+    static Stream<SinkCheckpoint> claimedBy(Map<String, String> summary, Lineage table) {
         return positions(summary).keySet().stream()
                 .flatMap(stream -> alike(stream, table))
                 .flatMap(stream -> Stream.ofNullable(SinkCheckpoint.last(table, stream)));
@@ -157,7 +157,13 @@ public final class SinkCheckpoints {
     }
 
     /** Notes the checkpoints of a snapshot that the table has. */
-    static void record(Lineage table, long snapshotId, Map<String, String> summary, String branch, long atMillis) {
+    static void record(
+            Lineage table,
+            long snapshotId,
+            Map<String, String> summary,
+            String branch,
+            long atMillis,
+            String principalId) {
         positions(summary).forEach((stream, position) -> {
             Lineage.Landed landed = requireNonNull(table.landed(snapshotId));
             Ancestry.Place place = landed.place();
@@ -173,7 +179,8 @@ public final class SinkCheckpoints {
                             branch,
                             place.line(),
                             hasUpserted,
-                            landed.principal())
+                            landed.principal(),
+                            principalId)
                     .record(table);
         });
     }
