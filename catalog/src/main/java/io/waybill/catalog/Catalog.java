@@ -116,7 +116,12 @@ public final class Catalog {
     /** @param toOwner serves a request at the owner of its {@linkplain #routeOf route} */
     public Catalog(Ledger ledger, FileIO io, Settings settings, Platform platform, Function<Request, Reply> toOwner) {
         this.warehouse = new Warehouse(
-                io, settings.warehouses(), settings.checkDataFiles(), new Parallel(platform), ledger::mayDeleteFiles);
+                io,
+                settings.warehouses(),
+                settings.archives(),
+                settings.checkDataFiles(),
+                new Parallel(platform),
+                ledger::mayDeleteFiles);
         Manifests manifests = new Manifests(warehouse, platform.random(), settings.cacheBytes() / 3);
         this.ledger = ledger;
         this.memory = new WorkingMemory(settings.workingBytes());

@@ -12,6 +12,7 @@ import java.util.List;
  * @param workingBytes the heap that requests may take between them, for parsed bodies and files
  * @param collectorRequests how many requests a second this node may send to storage in order to delete files
  * @param hidesRetries whether the FileIO may repeat a deletion without saying so, as any foreign one may
+ * @param archives the archive's location, if it has one of its own
  */
 public record Settings(
         List<String> warehouses,
@@ -20,7 +21,8 @@ public record Settings(
         int maxInFlight,
         long workingBytes,
         int collectorRequests,
-        boolean hidesRetries) {
+        boolean hidesRetries,
+        List<String> archives) {
     public static final int DEFAULT_COLLECTOR_REQUESTS = 5000;
     public static final long DEFAULT_WORKING_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
@@ -30,6 +32,14 @@ public record Settings(
 
     public Settings(
             List<String> warehouses, boolean checkDataFiles, long cacheBytes, int maxInFlight, long workingBytes) {
-        this(warehouses, checkDataFiles, cacheBytes, maxInFlight, workingBytes, DEFAULT_COLLECTOR_REQUESTS, false);
+        this(
+                warehouses,
+                checkDataFiles,
+                cacheBytes,
+                maxInFlight,
+                workingBytes,
+                DEFAULT_COLLECTOR_REQUESTS,
+                false,
+                List.of());
     }
 }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stale or partial metadata file is registered only by a caller who accepts the loss. */
 class LossyRegisterTest extends OnOneTable {
@@ -96,11 +97,7 @@ class LossyRegisterTest extends OnOneTable {
         String earlier = currentFile();
         append(1);
         String last = unregisterTheTable();
-        for (int sweeps = 0; sweeps < 4; sweeps++) {
-            catalog.advance(Duration.ofHours(13));
-            catalog.owner.sweep(_ -> true);
-        }
-        assertThat(Uuids.allTables(catalog.ledger.rows())).isEmpty();
+        awaitErasure();
 
         assertRefused(register(NAME.name(), earlier), STALE);
 
@@ -194,6 +191,80 @@ class LossyRegisterTest extends OnOneTable {
         checkState(get(Operation.DROP_TABLE, Map.of("purgeRequested", "true")).status() == 204);
 
         assertRefused(register(NAME.name(), listed), STALE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "tag", "column", "staged", "property"})
+    void aFileThatLacksACommitOfAnyKindIsRefused(String kind) {
+        append(2);
+        String earlier = currentFile();
+        table.refresh();
+        long first = table.currentSnapshot().parentId();
+        switch (kind) {
+            case "rollback" -> table.manageSnapshots().rollbackTo(first).commit();
+            case "tag" -> table.manageSnapshots().createTag("audit", first).commit();
+            case "column" -> table.updateSchema().renameColumn("id", "number").commit();
+            case "staged" ->
+                table.newAppend().appendFile(Lake.file(table)).stageOnly().commit();
+            default -> table.updateProperties().set("owner", "freight").commit();
+        }
+        String last = unregisterTheTable();
+
+        assertRefused(register(NAME.name(), earlier), STALE);
+        awaitErasure();
+        assertRefused(register(NAME.name(), earlier), STALE);
+
+        assertThat(register(NAME.name(), last).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aForkThatLacksARenamedColumnIsRefused() {
+        assertRefused(register(NAME.name(), forkPastARename(100)), STALE);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Nothing in such a file reaches back to the commit", withExceptions = AssertionError.class)
+    void soIsOneWhoseMetadataLogHasMovedOn() {
+        assertRefused(register(NAME.name(), forkPastARename(1)), STALE);
+    }
+
+    @Test
+    void anEarlierFileDoesNotTakeADroppedViewsPlace() {
+        String file = TestCatalog.json(catalog.createView("v"))
+                .get("metadata-location")
+                .asText();
+        checkState(catalog.send(Operation.REPLACE_VIEW, "v", """
+                {"requirements": [], "updates": [{"action": "add-view-version", "view-version": %s},
+                 {"action": "set-current-view-version", "view-version-id": -1}]}""".formatted(TestCatalog.viewVersion(2)))
+                        .status()
+                == 200);
+        catalog.send(Operation.DROP_VIEW, "v", "");
+
+        assertRefused(catalog.send(Operation.REGISTER_VIEW, "", """
+                {"name": "v", "metadata-location": "%s"}""".formatted(file)), STALE);
+    }
+
+    private String forkPastARename(int loggedFiles) {
+        TestCatalog.metadata(register("fork", currentFile()));
+        catalog.advance(Duration.ofSeconds(1));
+        table.updateSchema().renameColumn("id", "number").commit();
+        for (int n = 0; n < 3; n++) {
+            catalog.advance(Duration.ofSeconds(1));
+            catalog.table("fork", "other")
+                    .updateProperties()
+                    .set("n", "" + n)
+                    .set("write.metadata.previous-versions-max", "" + loggedFiles)
+                    .commit();
+        }
+        return catalog.load("fork").metadataFileLocation();
+    }
+
+    private void awaitErasure() {
+        for (int sweeps = 0; sweeps < 4; sweeps++) {
+            catalog.advance(Duration.ofHours(13));
+            catalog.owner.sweep(_ -> true);
+        }
+        assertThat(Uuids.allTables(catalog.ledger.rows())).isEmpty();
     }
 
     private static void assertRefused(Reply reply, String why) {

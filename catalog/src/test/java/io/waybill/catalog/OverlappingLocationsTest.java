@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.DataFile;
@@ -16,6 +17,7 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An engine's orphan-file clean-up deletes all under a table's location that the table does not name. */
 class OverlappingLocationsTest {
@@ -150,6 +152,31 @@ class OverlappingLocationsTest {
         String file = catalog.load("second").metadataFileLocation();
         catalog.send(Operation.DROP_TABLE, "second", "");
         assertThat(catalog.register("second", file).status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"_waybill, 400", "_waybill/marks, 400", "depot, 400", "depot/archive/, 400", "depot/table, 200"})
+    void noTableHoldsTheMarksOrTheArchive(String directory, int status) {
+        Settings settings = new Settings(
+                List.of(catalog.warehouse),
+                true,
+                1 << 20,
+                10,
+                64 << 20,
+                10,
+                false,
+                List.of(catalog.warehouse + "/depot/archive"));
+        catalog.owner = new Catalog(catalog.ledger, catalog.io, settings, Platform.system(), catalog.other::handle);
+
+        assertThat(create("first", directory, "").status()).isEqualTo(status);
+    }
+
+    @Test
+    @ExpectedToFail(value = "The index of directories has no views", withExceptions = AssertionError.class)
+    void noTableHoldsAView() {
+        checkState(catalog.createView("v").status() == 200);
+
+        assertRefused(create("first", "db", ""));
     }
 
     private static void assertRefused(Reply reply) {

@@ -334,6 +334,17 @@ final class TestCatalog {
                 "{\"name\": \"%s\", \"metadata-location\": \"%s\"}".formatted(name, file));
     }
 
+    Reply createView(String name) {
+        return send(Operation.CREATE_VIEW, "", """
+                {"name": "%s", "schema": %s, "properties": {}, "view-version": %s}""".formatted(name, SchemaParser.toJson(SCHEMA), viewVersion(1)));
+    }
+
+    static String viewVersion(int number) {
+        return """
+                {"version-id": %1$d, "timestamp-ms": %1$d, "schema-id": 0, "summary": {}, "default-namespace": ["db"],
+                 "representations": [{"type": "sql", "sql": "select %1$d", "dialect": "spark"}]}""".formatted(number);
+    }
+
     String touch() {
         String path = warehouse + "/data/" + UUID.randomUUID() + ".parquet";
         files.add(path);

@@ -74,7 +74,8 @@ class UnseenLossesTest extends OnOneTable {
 
     @Test
     void aDeletionThatArrivesLateTakesNoNewFileOfThatName() {
-        Settings foreign = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000, 64 << 20, 5000, true);
+        Settings foreign =
+                new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000, 64 << 20, 5000, true, List.of());
         catalog.owner = new Catalog(
                 catalog.ledger, catalog.io, foreign, Platform.system(), request -> catalog.owner.handle(request));
         Table other = catalog.create("other", PartitionSpec.unpartitioned(), Map.of());

@@ -180,7 +180,8 @@ public final class NodeConfig {
                 count(Option.MAX_CHANGES),
                 bytes(Option.MAX_WORKING),
                 count(Option.COLLECTOR_REQUESTS),
-                Storage.isForeign(storage()));
+                Storage.isForeign(storage()),
+                list(Option.ARCHIVE_LOCATION));
     }
 
     /** What a client's {@code warehouse} may be. */

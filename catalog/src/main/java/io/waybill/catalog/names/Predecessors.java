@@ -6,8 +6,10 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Head;
+import io.waybill.tables.state.LastChange;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.TableState;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +63,11 @@ public final class Predecessors {
             List<Tip> tips = in.untilEnd(it -> new Tip(it.fixed(), it.fixed(), it.fixed()));
             require(tips, file, "register the newest file in its folder");
         }
+        byte[] lastChange = copies.isEmpty() ? transaction.get(lastChangeKey(file.uuid())) : null;
+        if (lastChange != null) {
+            Unpacker in = new Unpacker(lastChange);
+            require(new LastChange(in.fixed(), in.fixed()), file, "register the newest file in its folder");
+        }
         Optional<Long> namesake =
                 Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
         List<Long> succeeded = Stream.concat(namesake.stream(), Dropped.lastToGo(rows, copies).stream())
@@ -84,6 +91,13 @@ public final class Predecessors {
                 continue;
             }
             require(Tip.of(rows, tableId), file, remedy(head, isDropped));
+            // By name too, since another catalog's clock may be behind.
+            if (!location.equals(head.file())
+                    && file.previousFiles().stream()
+                            .noneMatch(entry -> entry.file().equals(head.file()))
+                    && head.version() != 0) {
+                require(LastChange.of(rows, tableId, head), file, remedy(head, isDropped));
+            }
             // After the check, so that a busy table's commits do not keep a refusal from being recorded.
             transaction.require(head.isCurrent(tableId));
         }
@@ -95,10 +109,20 @@ public final class Predecessors {
         Optional<Tip> newest = Tip.of(transaction.uncheckedRows(), table.tableId()).stream()
                 .filter(_ -> !table.purge())
                 .max(Comparator.comparingLong(Tip::sequenceNumber).thenComparingLong(Tip::timestampMillis));
-        if (known == null ? newest.isPresent() : new Unpacker(known).number() < table.atMillis()) {
+        Head head = Objects.requireNonNullElse(Head.read(transaction.uncheckedRows(), table.tableId()), Head.NONE);
+        boolean hasEarlierFiles = !table.purge() && head.version() > 1;
+        if (known == null ? newest.isPresent() || hasEarlierFiles : new Unpacker(known).number() < table.atMillis()) {
             Packer row = new Packer().number(table.atMillis());
             newest.ifPresent(tip -> row.fixed(tip.id).fixed(tip.sequenceNumber).fixed(tip.timestampMillis));
             transaction.put(erasedKey(uuid), row.pack());
+            if (hasEarlierFiles) {
+                LastChange last = LastChange.of(transaction.uncheckedRows(), table.tableId(), head);
+                transaction.put(
+                        lastChangeKey(uuid),
+                        new Packer().fixed(last.atMillis()).fixed(last.digest()).pack());
+            } else {
+                transaction.delete(lastChangeKey(uuid));
+            }
         }
     }
 
@@ -107,11 +131,21 @@ public final class Predecessors {
                 file.snapshots().stream().map(Snapshot::sequenceNumber).collect(Collectors.toSet());
         for (Tip tip : tips) {
             if (file.snapshot(tip.id) == null && !tip.mayHaveExpiredFrom(file, numbers)) {
-                throw Refusal.badRequest("""
-                        The file lacks commits that its table has had in this catalog, such as snapshot %d. To keep \
-                        them, %s. To go without them, add accept-loss=true to the query""".formatted(tip.id, remedy));
+                throw lacks("snapshot " + tip.id, remedy);
             }
         }
+    }
+
+    private static void require(LastChange last, TableMetadata file, String remedy) {
+        if (last.isMissingFrom(file)) {
+            throw lacks("that of " + Instant.ofEpochMilli(last.atMillis()), remedy);
+        }
+    }
+
+    private static Refusal lacks(String commit, String remedy) {
+        return Refusal.badRequest("""
+                The file lacks commits that its table has had in this catalog, such as %s. To keep \
+                them, %s. To go without them, add accept-loss=true to the query""".formatted(commit, remedy));
     }
 
     private static String remedy(Head table, boolean isDropped) {
@@ -119,6 +153,10 @@ public final class Predecessors {
             return "register " + table.file();
         }
         return isDropped ? "undrop that table" : "register the file that a load or an unregister of that table names";
+    }
+
+    private static byte[] lastChangeKey(String uuid) {
+        return new Packer().raw(erasedKey(uuid)).tag('c').pack();
     }
 
     private static byte[] erasedKey(String uuid) {

@@ -192,6 +192,7 @@ public final class TableWrites {
                     false);
         }
         warehouse.requireDirectory(metadata.location());
+        warehouse.requireClearOfOwnFiles(metadata.location());
         Footprints.complete(ledger);
         return decider.transact(ticket, transaction -> {
             if (request.caller().confined()) {

@@ -16,7 +16,9 @@ import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.LooseJson;
@@ -28,6 +30,8 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.MetadataFiles;
+import java.util.Collections;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -128,6 +132,13 @@ public final class Views {
         }
         warehouse.requireDirectory(view.location());
         Homes.keepForView(transaction, view.location());
+        byte[] dropped = transaction.get(droppedKey(view));
+        if (dropped != null && lastVersionOf(view) < new Unpacker(dropped).fixed() && !request.flag("accept-loss")) {
+            throw Refusal.badRequest(
+                    "The file lacks commits that its view has had in this catalog. To keep them, register the newest file in its folder."
+                            + " To go without them, add accept-loss=true to the query");
+        }
+        transaction.delete(droppedKey(view));
         byte[] row = ViewRows.unchecked(view, file);
         Names.take(transaction, name, row);
         new LeftGrants(transaction, name).admit(view.uuid());
@@ -152,14 +163,32 @@ public final class Views {
 
     public static Outcome drop(Transaction transaction, TableIdentifier name, Caller caller) {
         byte[] row = ViewRows.require(transaction.get(Names.key(name)), name);
-        String uuid = ViewRows.metadata(row, transaction.uncheckedRows()).uuid();
+        ViewMetadata view = ViewRows.metadata(row, transaction.uncheckedRows());
+        String uuid = view.uuid();
         Creator creator = Creator.ofView(uuid);
         creator.requireIfDemanded(transaction, name, caller);
         creator.forget(transaction);
+        if (lastVersionOf(view) > 1) {
+            transaction.put(
+                    droppedKey(view), new Packer().fixed(lastVersionOf(view)).pack());
+        }
         new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.delete(Names.key(name));
         transaction.announce(Event.of(Event.Kind.DROP_VIEW, name, null));
         return Outcome.done();
+    }
+
+    /** The row with a dropped view's last version, so that a second import does not bring an earlier one back. */
+    private static byte[] droppedKey(ViewMetadata view) {
+        return new Packer()
+                .tag('Y')
+                .text(view.uuid().toLowerCase(Locale.ROOT))
+                .tag('v')
+                .pack();
+    }
+
+    private static int lastVersionOf(ViewMetadata view) {
+        return Collections.max(view.versionsById().keySet());
     }
 
     private static void requireAllowed(Request request, Map<String, String> before, ViewMetadata view) {

@@ -56,6 +56,7 @@ public final class Warehouse {
 
     private final FileIO io;
     private final List<String> roots;
+    private final List<String> ownFolders;
     private final boolean checkDataFiles;
     private final Parallel parallel;
     private final BooleanSupplier mayDelete;
@@ -75,6 +76,19 @@ public final class Warehouse {
 
     public Warehouse(
             FileIO io, List<String> roots, boolean checkDataFiles, Parallel parallel, BooleanSupplier mayDelete) {
+        this(io, roots, List.of(), checkDataFiles, parallel, mayDelete);
+    }
+
+    public Warehouse(
+            FileIO io,
+            List<String> roots,
+            List<String> archives,
+            boolean checkDataFiles,
+            Parallel parallel,
+            BooleanSupplier mayDelete) {
+        this.ownFolders = Stream.concat(roots.stream(), archives.stream())
+                .map(root -> LocationUtil.stripTrailingSlash(root) + "/_waybill")
+                .toList();
         this.mayDelete = mayDelete;
         this.io = io;
         this.roots = roots.stream().map(LocationUtil::stripTrailingSlash).toList();
@@ -145,6 +159,16 @@ public final class Warehouse {
         requireUnambiguous(location);
         if (Locations.canonical(location).matches("s3://.*//.*")) {
             requireEmptySegmentsTaken(location);
+        }
+    }
+
+    /** Refuses a table location whose orphan-file clean-up would delete the nodes' marks or the archive. */
+    public void requireClearOfOwnFiles(String location) {
+        String directory = LocationUtil.stripTrailingSlash(location);
+        if (ownFolders.stream()
+                .anyMatch(own -> Locations.isUnder(directory, own) || Locations.isUnder(own, directory + "/"))) {
+            throw Refusal.badRequest(
+                    location + " would overlap the catalog's own files. Give the table a directory of its own");
         }
     }
 

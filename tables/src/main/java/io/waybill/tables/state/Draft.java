@@ -362,6 +362,10 @@ public final class Draft {
         Definition after = Refusal.ifInvalid(() -> Definition.write(metadata, before, tableId, rows));
         warehouse.requireDirectory(after.metadata().location());
         warehouse.requireDirectory(after.metadataDirectory());
+        if (before == null
+                || !before.metadata().location().equals(after.metadata().location())) {
+            warehouse.requireClearOfOwnFiles(after.metadata().location());
+        }
         if (before != null && !before.metadataDirectory().equals(after.metadataDirectory())) {
             MetadataFiles.rememberDirectory(rows, tableId, version, before.metadataDirectory());
         }

@@ -162,7 +162,7 @@ public record TableState(
                 .toList();
     }
 
-    private static Map<String, SnapshotRef> refsIn(Rows rows, long id) {
+    static Map<String, SnapshotRef> refsIn(Rows rows, long id) {
         Map<String, SnapshotRef> refs = new TreeMap<>();
         RowKind.REF.forEach(
                 rows, id, (name, json) -> refs.put(name.text(), SnapshotRefParser.fromJson(new String(json, UTF_8))));
