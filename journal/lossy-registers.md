@@ -19,7 +19,10 @@ A register took any file for the table. The one exception was a window's file ov
 | **Require the heads of refs, of the tables that the file passes for** | Chosen. `Predecessors` says which those are |
 
 A later file may lack a head because it has expired there. So a missing head counts only if the file has not reached its sequence number, or has given that number to another snapshot.
-On format 1 the times decide. A fork that has also expired that number passes, and so does a file that lacks only a change of the definition or of a ref.
+On format 1 the times decide.
+
+Commits of other kinds go by `LastChange`. A file that shows other refs or another definition is refused if it is no later than the table's last commit, or if its metadata log passes that time without an entry.
+Comparing the content first is what lets an untouched table be imported again. A fork whose log no longer reaches back that far passes, unless the heads give it away.
 
 ## Files that were never the table
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster serves no table whose files another cluster has deleted since it was searched. */
@@ -67,14 +68,14 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         assertLacksAFile(old.load());
     }
 
-    @Test
-    void aClusterThatComesBackSparesTheFilesOfATableThatLeftItsSuccessor() {
+    @ParameterizedTest
+    @EnumSource(names = {"UNREGISTER_TABLE", "DROP_TABLE"})
+    void aClusterThatComesBackSparesTheFilesOfATableThatLeftItsSuccessor(Operation leave) {
         Cluster old = warehouse.found(BRIEF);
         old.stop();
         Cluster successor =
                 warehouse.restore(null, null, Fencing.IF_STOPPED, OFF).start();
-        assertThat(successor.serve().send(Operation.UNREGISTER_TABLE, "t", "").status())
-                .isEqualTo(200);
+        assertThat(successor.serve().send(leave, "t", "").status()).isIn(200, 204);
         successor.stop();
         Set<String> takenAlong = Set.copyOf(warehouse.client.files);
 

@@ -97,7 +97,7 @@ class FilesOfABackupTest {
         if (lost) {
             catalog.unregisterAfterTheBackup("t");
         } else {
-            catalog.send(Operation.DROP_TABLE, "t", "");
+            catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
         }
         catalog.send(Operation.UNDROP_TABLE, "t", "");
 

@@ -58,11 +58,11 @@ class LastFileTest extends OnOneTable {
     void aTableWhoseFileIsWholeGetsNoOther() {
         append(6);
         table.refresh();
-        int writes = catalog.writes.get();
+        String file = catalog.newestMetadataFile();
 
         assertThat(call(Operation.DROP_TABLE, "").status()).isEqualTo(204);
 
-        assertThat(catalog.writes).hasValue(writes);
+        assertThat(catalog.newestMetadataFile()).isEqualTo(file);
     }
 
     @Test

@@ -48,6 +48,19 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
                 directories,
                 directory -> Stream.concat(
                         Stream.of(in(directory)), upFrom(directory).map(Departures::within)));
+        write(names);
+        return covered;
+    }
+
+    /**
+     * For a table that is dropped without a purge, which is how Trino unregisters. Most such tables are simply gone, so the
+     * notice covers no directory, where it would stop deletions for every later table.
+     */
+    public void noteDrop(String uuid) {
+        write(names(uuid, List.of(), Stream::of));
+    }
+
+    private void write(List<String> names) {
         List<Boolean> found = warehouse.parallel().map(names, this::exists);
         // Not among a commit's own files, since a try that fails would delete the next one's.
         Uploads uploads = new Uploads(warehouse);
@@ -57,7 +70,6 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
             }
         }
         Parallel.await(uploads.written());
-        return covered;
     }
 
     /** Where a table may have files: in the whole warehouse, if the catalog cannot read all that it names. */

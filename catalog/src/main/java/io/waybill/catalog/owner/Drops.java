@@ -6,6 +6,7 @@ import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Ticket;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Departures;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
@@ -86,6 +87,10 @@ public final class Drops {
             TableState committed = lane.committed();
             if (committed != null && !hasWholeFile(committed)) {
                 committed.readHistory(); // Before the lock, so that commits go on while a long one is read.
+            }
+            if (committed != null) {
+                new Departures(ledger, warehouse)
+                        .noteDrop(committed.definition().metadata().uuid());
             }
             NewestFiles newest = committed == null
                     ? NewestFiles.NONE

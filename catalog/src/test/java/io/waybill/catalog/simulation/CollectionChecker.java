@@ -111,12 +111,18 @@ final class CollectionChecker {
         return !table.metadata().propertyAsBoolean(Managed.PROPERTY, false)
                 || reachedBy(versions, 0, Long.MAX_VALUE).stream().anyMatch(world.lake::wasEverLost)
                 || (world.log.start() > 0
-                        && world.attempts.stream().anyMatch(it -> it.intents.getFirst() instanceof Intent.Unregister))
+                        && world.attempts.stream()
+                                .anyMatch(it ->
+                                        it.intents.getFirst() instanceof Intent.Unregister || dropsWithoutPurge(it)))
                 || truth.since(0).stream()
                         .flatMap(Truth.State::all)
                         .filter(other -> other.id() != table.id() && seen.add(other))
                         .anyMatch(other -> isIn(table, other.metadata().location() + "/")
                                 || world.lake.reachedBy(other).stream().anyMatch(file -> isIn(table, file)));
+    }
+
+    private static boolean dropsWithoutPurge(Attempt attempt) {
+        return attempt.intents.getFirst() instanceof Intent.Drop && !attempt.request.flag("purgeRequested");
     }
 
     /** What clients wrote for the snapshots that had landed by a version with a list of the catalog's. */
