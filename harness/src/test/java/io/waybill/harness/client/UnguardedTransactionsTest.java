@@ -17,6 +17,7 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joint transactions and replacements have the guards that the client's other commits have. */
 class UnguardedTransactionsTest extends OnACluster {
@@ -87,11 +88,43 @@ class UnguardedTransactionsTest extends OnACluster {
         replace(41);
         DataFile newest = replace(42);
 
-        assertThat(catchThrowable(() -> replace(41))).hasMessageContaining("has a later one");
+        assertThat(catchThrowable(() -> replace(41))).hasMessageContaining("has had a later one");
 
         assertThat(stock.loadTable(name).newScan().planFiles())
                 .extracting(task -> task.file().location())
                 .containsExactly(newest.location());
+    }
+
+    @Test
+    void aLateRerunOfAReplacementIsRefusedThoughTheHighestRunWasRolledBack() {
+        replace(41);
+        replace(42);
+        long kept = stock.loadTable(name).currentSnapshot().snapshotId();
+        append(43);
+        stock.loadTable(name).manageSnapshots().rollbackTo(kept).commit();
+
+        assertThat(catchThrowable(() -> replace(41))).hasMessageContaining("has had a later one");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A run that a replace discarded counts as rolled back",
+            withExceptions = AssertionError.class)
+    void aLateRerunOfAnAppendAddsNothingToALaterReplacement() {
+        append(41);
+        replace(42);
+
+        var _ = catchThrowable(() -> append(41));
+
+        assertThat(stock.loadTable(name).newScan().planFiles()).hasSize(1);
+    }
+
+    private void append(int number) {
+        client().table(name)
+                .under(Commit.create().asWriter("nightly", number))
+                .newAppend()
+                .appendFile(file(observed))
+                .commit();
     }
 
     private List<TableCommit> changesOf(Transaction steps) {

@@ -86,6 +86,11 @@ public final class Runs {
         return !highest(run).isEmpty();
     }
 
+    /** Whether a later run of the same writer or query may have landed, on any branch or none. */
+    public boolean hasSuccessor(Run run) {
+        return run.rises() && highestNumber(run) > run.number();
+    }
+
     /** Whether the branch has the highest run of the same writer or query, and that is a later one. */
     public boolean isOvertaken(Run run, @Nullable Long headId) {
         return run.rises()

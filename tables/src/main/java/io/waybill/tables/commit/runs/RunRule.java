@@ -118,10 +118,10 @@ final class RunRule {
         }
     }
 
-    /** Refuses a run that would replace the branch, if that has a later one. This may be what discarded the run. */
+    /** Refuses a run that would replace the branch, which may have any later one. That may be what discarded the run. */
     void requireLatest(Run run) {
-        if (namesOf(run).stream().anyMatch(name -> runs.isOvertaken(name, headId))) {
-            throw Refusal.cannotTell(run.describe() + " would replace a branch that has a later one" + REMEDY);
+        if (namesOf(run).stream().anyMatch(runs::hasSuccessor)) {
+            throw Refusal.cannotTell(run.describe() + " would replace a table that has had a later one" + REMEDY);
         }
     }
 
