@@ -19,7 +19,7 @@ public final class UnavailableException extends RuntimeException {
         return new UnavailableException(message, true);
     }
 
-    /** Whether the message that failed is known not to have left this node, for want of a connection. */
+    /** Whether the message that failed is known to have reached no handler: it had no connection, or was turned away. */
     public boolean isUnsent() {
         return unsent;
     }

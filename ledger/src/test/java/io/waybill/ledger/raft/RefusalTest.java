@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.ledger.Messenger;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.engine.Peers;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
@@ -150,6 +151,26 @@ class RefusalTest {
                     .hasMessageContaining("This is node n1");
             assertThatThrownBy(outsider.call(n1, Topic.PING, new byte[0], 60_000)::join)
                     .hasMessageContaining("not in the caller's cluster");
+        }
+    }
+
+    /** A sender takes any other failure for a sign that its request may have killed the node. */
+    @Test
+    void aRequestThatReachedNoHandlerCountsAsUnsent() {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n1", "row");
+            cluster.node("n2").messenger().answer(Messenger.Kind.PING, _ -> {
+                throw UnavailableException.unsent("The handler's own message");
+            });
+            Messenger sender = cluster.node("n1").messenger();
+
+            assertThatThrownBy(sender.ask("n2", Messenger.Kind.REQUEST, new byte[0])::join)
+                    .rootCause()
+                    .hasMessageContaining("knows no such request")
+                    .hasFieldOrPropertyWithValue("unsent", true);
+            assertThatThrownBy(sender.ask("n2", Messenger.Kind.PING, new byte[0])::join)
+                    .rootCause()
+                    .hasFieldOrPropertyWithValue("unsent", false);
         }
     }
 

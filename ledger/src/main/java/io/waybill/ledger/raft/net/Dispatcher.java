@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.RateLimiter;
@@ -8,7 +9,6 @@ import io.netty.channel.ChannelHandler.Sharable;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.util.AttributeKey;
-import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.RaftConfig;
 import java.io.IOException;
 import java.util.Map;
@@ -69,9 +69,8 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
         if (request.code() == Topic.HEARTBEAT.code) {
             context.channel().attr(HEARTBEATS_FROM).set(request.from());
         }
-        var _ = handle(request).whenComplete((answer, failure) -> {
+        var _ = replyTo(request).thenAccept(reply -> {
             if (request.call() != Frame.NO_REPLY && mayReply(request)) {
-                Frame reply = reply(request, answer, failure);
                 network.reachability().sends(request.from(), request.code(), reply.body());
                 var _ = context.writeAndFlush(reply);
             }
@@ -106,22 +105,30 @@ public final class Dispatcher extends SimpleChannelInboundHandler<Frame> {
         return request.from().equals(request.to()) || config.mayReach().test(request.from());
     }
 
+    private CompletableFuture<Frame> replyTo(Frame request) {
+        String objection = objectionTo(request);
+        return objection != null
+                ? CompletableFuture.completedFuture(request.reply(Frame.TURNED_AWAY, objection.getBytes(UTF_8)))
+                : handle(request).handle((answer, failure) -> reply(request, answer, failure));
+    }
+
+    private @Nullable String objectionTo(Frame request) {
+        String self = config.self().id();
+        if (!handlers.containsKey(request.code()) || !request.to().equals(self)) {
+            return "This is node %s, which knows no such request".formatted(config.self());
+        }
+        boolean sameCluster = request.cluster() == network.cluster() && request.cluster() != Frame.NO_CLUSTER;
+        if (!sameCluster && request.code() != Topic.PROFILE.code) {
+            return "Node %s is not in the caller's cluster".formatted(self);
+        }
+        return network.reachability().allowsFrom(request.from(), request.code())
+                ? null
+                : "Messages to %s get lost".formatted(self);
+    }
+
     private CompletableFuture<byte[]> handle(Frame request) {
         try {
-            Handler handler = handlers.get(request.code());
-            if (handler == null || !request.to().equals(config.self().id())) {
-                throw new UnavailableException("This is node %s, which knows no such request".formatted(config.self()));
-            }
-            boolean sameCluster = request.cluster() == network.cluster() && request.cluster() != Frame.NO_CLUSTER;
-            if (!sameCluster && request.code() != Topic.PROFILE.code) {
-                throw new UnavailableException("Node %s is not in the caller's cluster"
-                        .formatted(config.self().id()));
-            }
-            if (!network.reachability().allowsFrom(request.from(), request.code())) {
-                throw new UnavailableException(
-                        "Messages to %s get lost".formatted(config.self().id()));
-            }
-            return handler.handle(request.from(), request.body());
+            return requireNonNull(handlers.get(request.code())).handle(request.from(), request.body());
         } catch (IOException | RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }

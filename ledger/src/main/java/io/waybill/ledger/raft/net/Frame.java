@@ -29,6 +29,9 @@ public record Frame(int code, long call, long cluster, String from, String to, b
     static final int FAILED = 1;
     static final int REFUSED = 2;
 
+    /** No handler saw the request. Releases up to 60f72f1d take this for {@link #FAILED}. */
+    static final int TURNED_AWAY = 3;
+
     /** The code of a request that only gives a quiet connection something to carry. */
     static final int PROBE = 0;
 

@@ -146,6 +146,8 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
             case Frame.OK -> reply.complete(frame.body());
             case Frame.REFUSED ->
                 reply.completeExceptionally(new IllegalArgumentException(new String(frame.body(), UTF_8)));
+            case Frame.TURNED_AWAY ->
+                reply.completeExceptionally(UnavailableException.unsent(new String(frame.body(), UTF_8)));
             default -> reply.completeExceptionally(new UnavailableException(new String(frame.body(), UTF_8)));
         }
     }
