@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * says otherwise, and nodes can be upgraded one at a time.
  */
 public final class ClusterFormat {
-    /** The newest format that this release knows. Releases up to 6335daf know only the first. */
-    public static final long NEWEST = 2;
+    /**
+     * The newest format that this release knows. Releases up to 6335daf know only the first, and 60f72f1d the second. The
+     * third only shuts that one out after an upgrade, since it would ignore rows that guard keys and files.
+     */
+    public static final long NEWEST = 3;
 
     private static final long FIRST = 1;
     private static final byte[] IN_FORCE = new Packer().tag('V').pack();

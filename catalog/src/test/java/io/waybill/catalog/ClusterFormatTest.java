@@ -32,6 +32,16 @@ class ClusterFormatTest {
         assertThat(downgraded.problem()).contains("format 2", "up to 1");
     }
 
+    /** It knows format 2, and would ignore newer rows, such as those of the keys that another cluster decided. */
+    @Test
+    void release60f72f1dDoesNotServeAnUpgradedCluster() {
+        ClusterFormat upgraded = new ClusterFormat(ledger, "n1", ClusterFormat.NEWEST);
+        upgraded.negotiate(Set.of("n1"));
+        upgraded.negotiate(Set.of("n1"));
+
+        assertThat(new ClusterFormat(ledger, "n1", 2).problem()).contains("Install a newer release");
+    }
+
     private long inForceAfterStarting(String node, long newest) {
         start(node, newest);
         return ClusterFormat.inForce(ledger.rows());
