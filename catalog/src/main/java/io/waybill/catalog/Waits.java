@@ -22,6 +22,13 @@ public record Waits(Platform platform) {
         return ABANDONED.orElse(new CompletableFuture<>());
     }
 
+    /** Ends work that serves only the reply, if nobody waits for that. */
+    public static void requireCaller() {
+        if (abandoned().isDone()) {
+            throw new UnavailableException("The caller has gone");
+        }
+    }
+
     /** Returns whether it has completed in time, either way. */
     public boolean within(Duration limit, CompletableFuture<?> work) {
         if (!work.isDone()) {

@@ -12,6 +12,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.Waits;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
@@ -267,7 +268,10 @@ public final class TableReads {
         }
         for (String location : Sets.newLinkedHashSet(
                 Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
+            // Each timeout breeds a replay, and replays are never refused, so they would crowd out the commits.
+            Waits.requireCaller();
             byte[] file = warehouse.contains(location) ? warehouse.readIfPresent(location) : null;
+            Waits.requireCaller();
             if (file != null && !namesMissingLists(file, table)) {
                 return showFile(location, file);
             }
