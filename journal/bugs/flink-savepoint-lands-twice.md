@@ -11,3 +11,4 @@
 - **Cost:** one more row for each Flink commit, or one for each file if it skips a number, and two look-ups a file. Not measured.
 - **Left, by reading:** a job that counts from 1 again, and whose first commit both holds a savepoint and has the number after the earlier job's last, gets only one witness.
 - **Test:** `MisjudgedRerunsTest.aRestoreFromASavepointBringsNoDeletedRowsBack` and `FlinkSavepointsTest`, which send the sink's commits without Flink.
+  Flink 2.1's version 1 sink ran the case once with each client, with `s3.delete-enabled=false` as on a managed table. Without the fix a deleted file came back. With it none did, and the job went on.
