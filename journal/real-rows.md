@@ -9,6 +9,6 @@ Each fix was switched off in turn, with the six default seeds:
 | --- | --- |
 | BR4, in the catalog | 3 |
 | BR6, both parts in the catalog | 1 |
-| BR1 | None. The reason was not looked into. It needs a rebased commit that passes both the widening and a wide write, which these seeds may lack |
+| BR1 | 2. At first none, since Iceberg's generic reader returns a `long` where the schema says `int`. The test now narrows it as Spark does. A wide append after each widening was not enough by itself |
 
 Its compactions make the job's calls without Spark. `CompactionAcrossSpecsTest` runs the job itself.

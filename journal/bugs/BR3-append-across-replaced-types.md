@@ -14,4 +14,4 @@
   name mapping, or else by its columns' names. One that the catalog cannot read is refused. An encrypted table hides even its manifests, so there the change of type is refused, as is a newly required column.
   Refusing its later commits instead would have stopped the table for good. Tests whose stand-in files follow such a change now give them an Avro header.
 - **Left:** `check-data-files=false` reads no file. Types that were lost
-  under an earlier release, or before a register, are not remembered. This fix missed [columns that become required](write-across-a-required-column.md).
+  under an earlier release, or before a register, are not remembered, which is an expected failure in `ReadableSchemasTest`. Left to try: note them at a register, from the schemas that the table still has. This fix missed [columns that become required](write-across-a-required-column.md).

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A snapshot's schema reads every file under it, and the table's reads every branch. */
 class ReadableSchemasTest extends OnOneTable {
@@ -192,6 +193,18 @@ class ReadableSchemasTest extends OnOneTable {
         assertLands(replace("string"));
 
         assertMisreads(commit(Prepared.append(table, opaque)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a commit to this catalog notes a lost type", withExceptions = AssertionError.class)
+    void aFileOfATypeThatWasLostBeforeARegisterIsRefused() {
+        fill("long");
+        DataFile stale = Lake.fileWithColumns(table);
+        assertLands(replace("string"));
+        registerAgain();
+        table.refresh();
+
+        assertMisreads(commit(Prepared.append(table, stale)));
     }
 
     @Test

@@ -66,11 +66,17 @@ final class ParquetRows {
                         .build())
                 .stream()
                 .map(it -> new Stored(
-                        new Row((Integer) it.getField("id"), ((Number) it.getField("weight")).longValue()),
+                        new Row((Integer) it.getField("id"), weightOf(it, columns)),
                         (String) it.getField(MetadataColumns.FILE_PATH.name()),
                         (Long) it.getField(MetadataColumns.ROW_POSITION.name())))
                 .sorted(Comparator.comparingInt(it -> it.row.id))
                 .toList();
+    }
+
+    /** Iceberg's generic reader gives the file's type. An engine takes the schema's, and so cuts a wider value. */
+    private static long weightOf(Record row, Schema schema) {
+        Number weight = (Number) row.getField("weight");
+        return schema.findType("weight").equals(Types.LongType.get()) ? weight.longValue() : weight.intValue();
     }
 
     boolean isWide() {
