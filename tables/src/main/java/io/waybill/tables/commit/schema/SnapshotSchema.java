@@ -45,7 +45,7 @@ public final class SnapshotSchema {
         Schema inherited = parent != null && inheritsFiles(sent, list) ? of(parent, table) : null;
         List<Schema> ofFiles = List.of(written, requireNonNullElse(inherited, written), mayBeStale ? current : written);
         if (ofFiles.stream().allMatch(it -> it.schemaId() == written.schemaId() || showsRowsOf(it, written, table))
-                && readsDroppedColumns(written, table)) {
+                && readsDroppedColumns(written, inherited != null, table)) {
             return written.schemaId();
         }
         for (Schema files : ofFiles) {
@@ -93,15 +93,16 @@ public final class SnapshotSchema {
      * No later schema vouches for a dropped column, so older files may have it with any type that it ever had. Those are
      * known only if the table still has every schema from the writer's to its own.
      */
-    private static boolean readsDroppedColumns(Schema written, Definition table) {
+    private static boolean readsDroppedColumns(Schema written, boolean hasOlderFiles, Definition table) {
         Schema current = table.metadata().schema();
         Function<Schema, Map<Integer, Type>> dropped =
                 schema -> Maps.filterKeys(Promotions.typesOf(schema), id -> current.findField(id) == null);
         if (written.schemaId() == current.schemaId() || dropped.apply(written).isEmpty()) {
             return true;
         }
-        return written.schemaId() < current.schemaId()
-                && IntStream.range(written.schemaId(), current.schemaId()).allMatch(id -> table.schema(id) != null)
+        boolean knowsAllTypes = written.schemaId() < current.schemaId()
+                && IntStream.range(written.schemaId(), current.schemaId()).allMatch(id -> table.schema(id) != null);
+        return (knowsAllTypes || !hasOlderFiles)
                 && table.schemas()
                         .map(dropped)
                         .allMatch(types -> Promotions.misread(types, written, table.metadata())
