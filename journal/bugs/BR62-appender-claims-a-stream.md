@@ -12,12 +12,17 @@ An appender can also add a file that no reader can open, or name a live delete f
 **Fix.** The origin of an appender's run records who made it (`StreamOwner`). Another principal that sends that Spark epoch gets 422, and is not told that it has landed.
 Once the origin has lapsed, the stream's last committer stands in. A writer's runs were already kept by principal, and Flink's are known by their files.
 
-**Test.** `StolenStreamsTest.anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded`.
+The catalog reads the footer of each file that an appender adds (`NewFileTypes.requireRows`). It refuses one that shows no columns, has the column of position deletes,
+or has the key `delete-type` that Iceberg's library writes. An equality delete without that key still passes for data.
 
-**Cost.** 16 bytes for each run of an appender. A query that moves to another principal gets 422 if it sends such an epoch again.
+**Test.** `StolenStreamsTest.anEpochThatAnotherPrincipalClaimedFirstIsNotToldThatItLanded` and `anAppenderCannotAddOneByteAsAParquetFile`, and `AppendersFilesTest`.
+
+**Cost.** 16 bytes for each run of an appender, and a read of each of its files. One that the catalog cannot read, such as encrypted Parquet, needs `write`.
+A query that moves to another principal gets 422 if it sends such an epoch again.
 
 **What stays open.** A stock sink searches the snapshots' summaries itself, and skips the commit without a request. The claim is the very request with which
 that job would have begun under `append`, so the catalog cannot refuse one and take the other. `aSinkThatLooksForItsLastEpochFindsNoOtherPrincipalsClaim` is expected to fail.
+So is `anAppenderCannotAddAFileWhoseRowsAreDamaged`: only reading every row would show that. Nor is a file's stated format compared with its bytes.
 
 | Option that was not built | Against it |
 | --- | --- |

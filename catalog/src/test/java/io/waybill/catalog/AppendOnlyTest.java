@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Iterables;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.avro.Avro;
 import org.apache.iceberg.types.Conversions;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,8 +94,10 @@ class AppendOnlyTest extends OnOneTable {
         table.newDelete().deleteFile(files.get(2)).commit();
         table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
 
-        Prepared merging = Prepared.of(
-                table, it -> it.newAppend().appendFile(catalog.newFile(4)).commit());
+        DataFile added = catalog.newFile(4);
+        withColumns(added.location());
+        Prepared merging =
+                Prepared.of(table, it -> it.newAppend().appendFile(added).commit());
 
         assertThat(merging.snapshot().allManifests(table.io())).hasSize(2);
         assertThat(TestCatalog.metadata(send(merging.request()))
@@ -300,8 +304,7 @@ class AppendOnlyTest extends OnOneTable {
     @Test
     void dataMayBeAvroOrShareItsDirectoryWithMetadata() {
         for (String name : List.of("/data/a.avro", "/data/p=partition-stats-/b", "/metadata/c.parquet")) {
-            catalog.io.addFile(table.location() + name, new byte[1]);
-            TestCatalog.metadata(send(staged(newFile(table.location() + name))));
+            TestCatalog.metadata(send(staged(newFile(withColumns(table.location() + name)))));
             table.refresh();
         }
     }
@@ -438,14 +441,27 @@ class AppendOnlyTest extends OnOneTable {
     }
 
     private DataFile newFile() {
-        return newFile(catalog.touch());
+        return newFile(withColumns(catalog.touch()));
+    }
+
+    private String withColumns(String path) {
+        try {
+            Avro.write(table.io().newOutputFile(path))
+                    .schema(table.schema())
+                    .overwrite()
+                    .build()
+                    .close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return path;
     }
 
     private DataFile newFile(String path) {
         return DataFiles.builder(table.spec())
                 .withPath(path)
-                .withFormat("parquet")
-                .withFileSizeInBytes(1)
+                .withFormat("avro")
+                .withFileSizeInBytes(table.io().newInputFile(path).getLength())
                 .withMetrics(metrics(7))
                 .build();
     }
@@ -459,8 +475,7 @@ class AppendOnlyTest extends OnOneTable {
                 })
                 .toList();
         DataFiles.Builder file = DataFiles.builder(table.spec())
-                .withPath(catalog.touch())
-                .withFileSizeInBytes(1)
+                .withInputFile(table.io().newInputFile(withColumns(catalog.touch())))
                 .withMetrics(metrics(7));
         return (values.isEmpty() ? file : file.withPartitionValues(values)).build();
     }

@@ -3,10 +3,13 @@ package io.waybill.catalog;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -59,11 +62,27 @@ class StolenStreamsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The catalog checks that an appender's file is there, and does not open it",
-            withExceptions = AssertionError.class)
     void anAppenderCannotAddOneByteAsAParquetFile() {
-        assertThat(append(Principal.named("etl"), newFile(), Map.of())).isNotEqualTo(200);
+        DataFile file = newFile();
+        catalog.io.addFile(file.location(), new byte[1]);
+
+        assertThat(append(Principal.named("etl"), file, Map.of())).isEqualTo(403);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The catalog reads a file's columns, and not its rows",
+            withExceptions = AssertionError.class)
+    void anAppenderCannotAddAFileWhoseRowsAreDamaged() throws IOException {
+        DataFile file = newFile();
+        try (InputStream in = catalog.io.newInputFile(file.location()).newStream()) {
+            byte[] header = in.readAllBytes();
+            byte[] oneRowInNoBytes = {2, 0};
+            byte[] sync = Arrays.copyOfRange(header, header.length - 16, header.length);
+            catalog.io.addFile(file.location(), Bytes.concat(header, oneRowInNoBytes, sync));
+        }
+
+        assertThat(append(Principal.named("etl"), file, Map.of())).isEqualTo(403);
     }
 
     private static Map<String, String> checkpoint(int id) {
@@ -71,13 +90,7 @@ class StolenStreamsTest extends OnOneTable {
     }
 
     private DataFile newFile() {
-        String path = table.location() + "/data/" + catalog.newKey() + ".parquet";
-        catalog.io.addFile(path, new byte[1]);
-        return DataFiles.builder(table.spec())
-                .withPath(path)
-                .withFileSizeInBytes(1)
-                .withRecordCount(1)
-                .build();
+        return Lake.fileWithColumns(table);
     }
 
     private int append(Principal appender, DataFile file, Map<String, String> summary) {

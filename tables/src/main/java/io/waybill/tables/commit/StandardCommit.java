@@ -259,6 +259,7 @@ public final class StandardCommit implements Change {
     public void requireOnlyNewData(Draft draft) {
         Updates.statisticsFiles(updates).forEach(file -> FileRole.STATISTICS.require(file, draft.definition()));
         sent.values().forEach(snapshot -> snapshot.requireOnlyNewData(draft, parentInRequest(snapshot)));
+        fileTypes.requireRows();
     }
 
     private void apply(Draft draft, Uploads uploads, @Nullable Supplier<Territory> own) {

@@ -22,6 +22,7 @@ final class AvroHeader {
         boolean hasIds = schema.getFields().stream().allMatch(AvroSchemaUtil::hasFieldId);
         Footer.Builder columns = new Footer.Builder();
         add(AvroSchemaUtil.toIceberg(schema).columns(), Footer.ROOT, hasIds, columns);
+        file.metadata().keySet().forEach(columns::noteKey);
         return columns.build();
     }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.mapping.MappedFields;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
@@ -19,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * @param columns each after its parent
  * @param nullable by index, those that the file neither requires nor shows to be free of nulls
  * @param lacksBounds whether a row group of a Parquet file has values in a column, and no bounds for them
+ * @param isOfDeletes whether it has the mark that Iceberg's library gives delete files, or a column of position deletes
  */
-public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds) {
+public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds, boolean isOfDeletes) {
     /** The parent of a top-level column. */
     static final int ROOT = -1;
 
@@ -83,11 +85,13 @@ public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds)
         private final List<Column> columns = new ArrayList<>();
         private final BitSet nullable = new BitSet();
         private boolean lacksBounds;
+        private boolean isOfDeletes;
 
         /** Returns its index. */
         int add(int parent, String name, @Nullable Integer id, @Nullable Type type) {
             columns.add(new Column(parent, mappedName(parent, name), id, type));
             Reservation.take(columns.getLast().heapBytes());
+            isOfDeletes |= id != null && id == MetadataColumns.DELETE_FILE_POS.fieldId();
             return columns.size() - 1;
         }
 
@@ -108,8 +112,13 @@ public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds)
             lacksBounds = true;
         }
 
+        /** For each key of the metadata that its writer added. */
+        void noteKey(String key) {
+            isOfDeletes |= key.equals("delete-type");
+        }
+
         Footer build() {
-            return new Footer(columns, nullable, lacksBounds);
+            return new Footer(columns, nullable, lacksBounds, isOfDeletes);
         }
     }
 }

@@ -72,7 +72,9 @@ public final class Footers {
                 ? 0
                 : footer.columns().stream().mapToLong(Footer.Column::heapBytes).sum();
         Reservation.take(columnBytes + footer.nullable().size() / Byte.SIZE);
-        return shared == null ? footer : new Footer(shared, footer.nullable(), footer.lacksBounds());
+        return shared == null
+                ? footer
+                : new Footer(shared, footer.nullable(), footer.lacksBounds(), footer.isOfDeletes());
     }
 
     private Footer read(String path) {

@@ -69,6 +69,11 @@ final class OrcFooter {
         int statistics = 0;
         for (int tag = footer.readTag(); tag != 0; tag = footer.readTag()) {
             int field = WireFormat.getTagFieldNumber(tag);
+            if (field == OrcProto.Footer.METADATA_FIELD_NUMBER) {
+                columns.noteKey(OrcProto.UserMetadataItem.parseFrom(footer.readByteArray())
+                        .getName());
+                continue;
+            }
             if (field != OrcProto.Footer.TYPES_FIELD_NUMBER && field != OrcProto.Footer.STATISTICS_FIELD_NUMBER) {
                 footer.skipField(tag);
                 continue;

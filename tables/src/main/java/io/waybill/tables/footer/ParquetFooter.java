@@ -15,6 +15,7 @@ import org.apache.iceberg.types.Types;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -39,6 +40,7 @@ final class ParquetFooter {
     private static final short SCHEMA = FileMetaData._Fields.SCHEMA.getThriftFieldId();
 
     private static final short ROW_GROUPS = FileMetaData._Fields.ROW_GROUPS.getThriftFieldId();
+    private static final short KEY_VALUES = FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId();
 
     private final TCompactProtocol footer;
     private final Footer.Builder columns = new Footer.Builder();
@@ -94,6 +96,13 @@ final class ParquetFooter {
                         .noneMatch(chunk -> rulesOut(column.level, chunk.getMeta_data()))) {
                     columns.setNullable(column.index, true);
                 }
+            }
+        }
+        if (footer.readFieldBegin().id == KEY_VALUES) {
+            for (int left = footer.readListBegin().size; left > 0; left--) {
+                KeyValue pair = new KeyValue();
+                pair.read(footer);
+                columns.noteKey(pair.getKey());
             }
         }
         return columns.build();

@@ -316,10 +316,11 @@ public final class FileEntry {
         return sortOrderId;
     }
 
-    /** Whether readers know its status and its format, and find it in the right kind of manifest. */
+    /** Whether readers know its status, its format and its sequence number, and find it in the right kind of manifest. */
     public boolean isWellFormed() {
         return status >= EXISTING
                 && status <= DELETED
+                && (status != EXISTING || dataSequenceNumber != null || manifest.sequenceNumber() == 0)
                 && (isData()
                         ? content == FileContent.DATA.id()
                         : content == FileContent.POSITION_DELETES.id() || content == FileContent.EQUALITY_DELETES.id())

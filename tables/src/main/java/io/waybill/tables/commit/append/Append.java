@@ -177,6 +177,7 @@ public final class Append implements Change {
     @Override
     public void requireOnlyNewData(Draft draft) {
         write(draft.definition()).files.added().forEach(file -> FileRole.DATA.require(file, draft.definition()));
+        fileTypes.requireRows();
     }
 
     private void checkRequirements(Draft draft) {

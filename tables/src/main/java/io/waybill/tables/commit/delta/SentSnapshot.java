@@ -582,7 +582,7 @@ public final class SentSnapshot {
             for (FileEntry entry : own.entries()) {
                 if (entry.isLive() && !entry.isWellFormed()) {
                     throw Refusal.badRequest(
-                            "The entry for %s in %s has a status, content or file format that readers reject there"
+                            "The entry for %s in %s has a status, sequence number, content or file format that readers reject there"
                                     .formatted(entry.path(), manifest.path()));
                 }
                 if (isNew(entry, authors.keySet())) {

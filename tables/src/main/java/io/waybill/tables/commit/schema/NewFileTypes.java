@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.SetMultimap;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.AppendOnly;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
@@ -22,7 +23,7 @@ import org.apache.iceberg.types.Type;
  * Refuses a request's new files unless they show that they have none of the {@link FormerTypes} that the table cannot
  * read, and a value in each column that has become required. Only a file itself can tell: Iceberg's library gives a
  * snapshot and its manifests the schema that the table has at the commit, whichever the rows were written with. A table
- * that has lost no type reads no file.
+ * that has lost no type reads only appenders' files.
  */
 public final class NewFileTypes {
     private final Footers footers;
@@ -68,6 +69,19 @@ public final class NewFileTypes {
         if (!required.isEmpty()) {
             refuseAny(dataPaths.get(), footer -> RequiredValues.unfilled(footer, required, table));
         }
+    }
+
+    /** For an appender. Readers would fail on any other file, or an engine's expiry would delete it while it is needed. */
+    public void requireRows() {
+        footers.of(dataPaths.get()).forEach((footer, path) -> {
+            if (footer.isOpaque()) {
+                throw AppendOnly.refusal(
+                        "adds %s, which is missing or is not plain Parquet, ORC or Avro".formatted(path));
+            }
+            if (footer.isOfDeletes()) {
+                throw AppendOnly.refusal("adds the delete file %s as data".formatted(path));
+            }
+        });
     }
 
     private void refuseAny(Stream<String> files, Function<Footer, Optional<String>> faultOf) {
