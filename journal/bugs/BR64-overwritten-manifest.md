@@ -8,6 +8,16 @@
 
 **Cause.** The catalog checks a manifest once, at its commit. The storage access that it gives for `write` allows overwrites.
 
-**Suggested fix, not tried.** Give access only for conditional writes, as for `append`. Otherwise the catalog must serve its own copy of each manifest.
+**Why it stays.** Readers take a manifest from storage by its path, and Iceberg keeps no hash or version of it. So the path must be one that its writer cannot write twice. These were weighed, and none was built.
+
+| Option | Against it |
+| --- | --- |
+| Sign only conditional writes, as for `append` | `write` may delete the manifest and create it again. Engines must delete manifests to expire snapshots |
+| The same for managed tables, where nobody may delete | `write` may set `waybill.managed=false` first |
+| Refuse to sign a committed manifest's path | A signature from before the commit is good for 15 minutes, and vended keys need none |
+| A policy that demands `If-None-Match` of vended keys | Clients that hold keys would have to send it themselves, and deletion defeats it too |
+| Serve copies, in a directory that writers only read | This would close it. Every commit would copy its manifests, and engines' expiry could not delete the copies, so every table would need the collector |
+
+A reader with delegated access cannot open the foreign files, since its own access covers only the table's directories.
 
 **Test.** `ConfinedWritersTest.aManifestThatIsOverwrittenLaterBringsInNoForeignFile`.

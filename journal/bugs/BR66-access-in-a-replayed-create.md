@@ -1,7 +1,5 @@
 # BR66: a replayed create carries another table's access, or gets 503 for good
 
-**Open,** rank 3.
-
 **Found by** a model, testing grants and storage credentials at 60f72f1d.
 
 **How it showed.**
@@ -11,6 +9,8 @@
 
 **Cause.** `Delegation.afterCreate` finds the directories by name, and answers every failure with 503, a denial included.
 
-**Suggested fix, not tried.** Return the replay without access if the grant is gone, or the name has another table.
+**Fix.** A replay carries access only if the grant still holds and the name still has the UUID that the reply shows. Otherwise it is the plain replay.
 
 **Test.** `SignedAccessTest.aReplayedCreateOpensNoOtherTable` and `aReplayedCreateGetsItsOutcomeAfterARevocation`.
+
+**Cost.** A replay waits for one more read index.

@@ -104,7 +104,7 @@ class WaybillTable(Table):
 
     def _renew_keys(self) -> None:
         held = next(iter(self._io_by_pid.values()))
-        # A staged table's endpoint names its directory.
+        # The endpoint names its table's UUID, or a staged table's directory.
         query = urlsplit(held.properties.get("client.refresh-credentials-endpoint", "")).query
         try:
             config = self._call("GET", "credentials", {404: NoSuchTableError}, params=query)["config"]
@@ -368,7 +368,8 @@ class WaybillCatalog(RestCatalog):
         table = WaybillTable(name, version.metadata, "", self._load_file_io(), self)
         table._version = version
         if self._asks_for_access():
-            table.config = table._call("GET", "credentials", {404: NoSuchTableError})["config"]
+            meant = {"table-uuid": str(version.metadata.table_uuid)}
+            table.config = table._call("GET", "credentials", {404: NoSuchTableError}, params=meant)["config"]
         table.io = self._load_file_io(table.config, version.metadata.location)
         return table
 

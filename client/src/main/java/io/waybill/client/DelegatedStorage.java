@@ -22,6 +22,7 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.rest.ErrorHandlers;
+import org.apache.iceberg.rest.RESTUtil;
 import org.apache.iceberg.rest.ResourcePaths;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
     /** Iceberg's own provider would renew keys there, but only through one node. */
     private static final String REFRESH_ENDPOINT = "client.refresh-credentials-endpoint";
 
+    private static final String OF_UUID = "?table-uuid=";
     private static final String PROVIDER = "client.credentials-provider";
     private static final String CLIENT_FACTORY = "s3.client-factory-impl";
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -79,7 +81,21 @@ final class DelegatedStorage implements Function<TableIdentifier, FileIO>, Close
 
     @Override
     public FileIO apply(TableIdentifier table) {
-        String endpoint = paths.table(table) + "/credentials";
+        return of(table, null);
+    }
+
+    /** Whether the catalog gave this access for a table with another UUID. An earlier release's names none. */
+    static boolean isAnothers(FileIO io, String uuid) {
+        String endpoint = io.properties()
+                .getOrDefault(
+                        RemoteSigning.ENDPOINT, io.properties().getOrDefault(PROVIDER + "." + VendedKeys.ENDPOINT, ""));
+        return endpoint.contains(OF_UUID) && !endpoint.endsWith(OF_UUID + RESTUtil.encodeString(uuid));
+    }
+
+    /** @param uuid of the table that was loaded under the name, or null for whichever has it now */
+    FileIO of(TableIdentifier table, @Nullable String uuid) {
+        String endpoint =
+                paths.table(table) + "/credentials" + (uuid == null ? "" : OF_UUID + RESTUtil.encodeString(uuid));
         Answer answer = sender.send(Call.get(endpoint, table));
         // A table to which no access is given still loads, and its first use of storage says why.
         return byConfig.get(

@@ -283,9 +283,7 @@ public final class WaybillCatalog extends RESTCatalog {
         if (name.namespace().isEmpty()) {
             throw new NoSuchTableException("Invalid table identifier: %s", name);
         }
-        WaybillTable table = wiring.table(name() + "." + name, name, Version.NONE);
-        table.refresh();
-        return table;
+        return wiring.load(name() + "." + name, name);
     }
 
     private Transaction adopt(Transaction open) {

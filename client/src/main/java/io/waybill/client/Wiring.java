@@ -149,23 +149,41 @@ final class Wiring implements Function<Map<String, String>, RESTClient>, Closeab
         return reporter;
     }
 
+    /** Its access to storage is asked for first, so it starts again if another table has taken the name meanwhile. */
+    WaybillTable load(String fullName, TableIdentifier name) {
+        FileIO access = ready().io().apply(name);
+        RemoteTable remote = remote(name, Version.NONE, access);
+        WaybillTable table = new WaybillTable(remote, null, fullName, reporter);
+        table.refresh();
+        return ready().io() instanceof DelegatedStorage && DelegatedStorage.isAnothers(access, remote.uuid())
+                ? load(fullName, name)
+                : table;
+    }
+
     WaybillTable table(String fullName, TableIdentifier name, Version held) {
-        return new WaybillTable(remote(name, held), null, fullName, reporter);
+        return new WaybillTable(remote(name, held, ioOf(name, held.uuid())), null, fullName, reporter);
     }
 
     /** A table at the version that a full answer describes. */
     WaybillTable table(String fullName, TableIdentifier name, Changes loaded) {
-        RemoteTable remote = remote(name, Version.NONE);
+        RemoteTable remote = remote(
+                name, Version.NONE, ioOf(name, loaded.head.path("table-uuid").textValue()));
         remote.beginAt(loaded);
         return new WaybillTable(remote, null, fullName, reporter);
     }
 
-    private RemoteTable remote(TableIdentifier name, Version held) {
+    private FileIO ioOf(TableIdentifier name, @Nullable String uuid) {
+        return ready().io() instanceof DelegatedStorage delegated
+                ? delegated.of(name, uuid)
+                : ready().io().apply(name);
+    }
+
+    private RemoteTable remote(TableIdentifier name, Version held, FileIO access) {
         return new RemoteTable(
                 name,
                 paths(),
                 sender(),
-                ready().io().apply(name),
+                access,
                 withoutDeletion,
                 requests(),
                 requireNonNull(connection).versions,

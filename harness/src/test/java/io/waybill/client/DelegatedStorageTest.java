@@ -41,7 +41,9 @@ class DelegatedStorageTest {
         });
         mock.createContext("/bucket", call -> {
             signatures.add(call.getRequestHeaders().getFirst("Authorization"));
-            answer(call, 200, "");
+            try (call) {
+                call.sendResponseHeaders(204, -1);
+            }
         });
         mock.start();
     }

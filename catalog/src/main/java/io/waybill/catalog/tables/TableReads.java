@@ -25,6 +25,7 @@ import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.upkeep.Expirer;
 import io.waybill.catalog.upkeep.TableChecks;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.ExpiredLists;
@@ -35,6 +36,7 @@ import io.waybill.tables.gzip.Segment;
 import io.waybill.tables.memory.Content;
 import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.state.Authorship;
+import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
@@ -108,14 +110,19 @@ public final class TableReads {
             }
             Reply reply = show(table, refsOnly, configField(managed && !request.flag(DEFINITION)), tag);
             return request.flag(DEFINITION)
-                    ? reply.with(DEFINITION, definitionOf(table.id(), table.head(), managed))
+                    ? reply.with(DEFINITION, definitionOf(ledger.rows(), table.id(), table.head(), managed))
                     : reply;
         });
     }
 
-    /** Tells one definition of one table from all others. Appends leave it as it is. */
-    public static String definitionOf(long tableId, Head head, boolean managed) {
-        return tableId + "-" + head.definedAt() + (managed ? "-managed" : "");
+    /** Tells one definition of one table from all others. An append changes it only by a file in a new directory. */
+    public static String definitionOf(Rows rows, long tableId, Head head, boolean managed) {
+        return tableId + "-" + head.definedAt() + "-"
+                + Footprint.directories(rows, tableId).hashCode() + (managed ? "-managed" : "");
+    }
+
+    public static long tableOf(String definition) {
+        return Long.parseLong(definition.substring(0, definition.indexOf('-')));
     }
 
     /** Gives the reply to a create or a register the {@code config} that a load would have, since its client keeps that. */

@@ -23,7 +23,6 @@ import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whether the keys that Waybill's Java client holds for a table are that table's. A mock of STS puts each policy into its session token. */
 class KeysOfALoadTest {
@@ -45,9 +44,6 @@ class KeysOfALoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The client asks for keys by name, apart from the load",
-            withExceptions = AssertionError.class)
     void aLoadThatCrossesASwapGetsItsOwnTablesKeys(@TempDir Path dir) throws IOException {
         try (LocalCluster cluster = LocalCluster.in(dir)
                         .nodes(1)

@@ -64,9 +64,6 @@ class SignedAccessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The denial of access to storage is answered as an outage",
-            withExceptions = AssertionError.class)
     void aReplayedCreateGetsItsOutcomeAfterARevocation() {
         Rest keyed = writer.keyed(Rest.newKey());
         create(keyed);
@@ -76,7 +73,6 @@ class SignedAccessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A replay's access is found by the table's name", withExceptions = AssertionError.class)
     void aReplayedCreateOpensNoOtherTable() {
         Rest keyed = writer.keyed(Rest.newKey());
         create(keyed);
@@ -86,7 +82,6 @@ class SignedAccessTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The signer's endpoint names its table only by name", withExceptions = AssertionError.class)
     void aQueryReadsOnAfterItsTableIsRenamed() {
         JsonNode loaded = create(writer);
         checkState(signs(loaded, fileIn(loaded)));
@@ -98,8 +93,35 @@ class SignedAccessTest {
 
     @Test
     @ExpectedToFail(
-            value = "A node keeps a table's directories for a minute, whatever files it gains",
+            value = "A table's grant stays with its name, so that a rename can close a table",
             withExceptions = AssertionError.class)
+    void aQueryUnderATablesOwnGrantReadsOnAfterASwap() {
+        JsonNode loaded = create(writer);
+        waybill("grant", "set", team, "read", "--table", team + ".t");
+        waybill("grant", "set", team, "none", "--namespace", team);
+        succeed(admin.post(tables, Bodies.createTable("rebuilt", 1)));
+        checkState(signs(loaded, fileIn(loaded)));
+
+        rename("t", team, "old");
+        rename("rebuilt", team, "t");
+
+        assertThat(signs(loaded, fileIn(loaded))).isTrue();
+    }
+
+    @Test
+    void aRenameIntoAClosedNamespaceEndsAQueryAndShowsItNoName() {
+        JsonNode loaded = create(writer);
+        succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"closed\"]}"));
+        rename("t", "closed", "t");
+
+        Rest.Answer refusal =
+                writer.post("/" + loaded.at("/config/signer.endpoint").asText(), "{}");
+
+        assertThat(refusal.status()).isEqualTo(403);
+        assertThat(refusal.text()).doesNotContain("closed");
+    }
+
+    @Test
     void aLoadOpensADirectoryThatWasJustAdded() throws IOException {
         String file = cluster.warehouse() + "/uploads-" + team + "/1.parquet";
         try (FileIO io = Storage.open(file, cluster.storageProperties());
@@ -132,10 +154,14 @@ class SignedAccessTest {
 
     /** Gives the name to a new table, and returns that. */
     private JsonNode swap() {
-        String rename = """
-        {"source": {"namespace": ["%s"], "name": "t"}, "destination": {"namespace": ["%<s"], "name": "old"}}""".formatted(team);
-        succeed(admin.post("/v1/tables/rename", rename));
+        rename("t", team, "old");
         return create(admin);
+    }
+
+    private void rename(String from, String namespace, String to) {
+        String rename = """
+        {"source": {"namespace": ["%s"], "name": "%s"}, "destination": {"namespace": ["%s"], "name": "%s"}}""".formatted(team, from, namespace, to);
+        succeed(admin.post("/v1/tables/rename", rename));
     }
 
     private boolean signs(JsonNode reply, String file) {

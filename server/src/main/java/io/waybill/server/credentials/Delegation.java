@@ -1,9 +1,12 @@
 package io.waybill.server.credentials;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.filter.FilteringParserDelegate;
+import com.fasterxml.jackson.core.filter.JsonPointerBasedFilter;
+import com.fasterxml.jackson.core.filter.TokenFilter.Inclusion;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Lists;
@@ -14,14 +17,20 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
+import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.server.api.Service;
 import io.waybill.server.http.Call;
+import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
 import io.waybill.server.http.Threads;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.gzip.ExtendedObject;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
@@ -33,6 +42,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +60,8 @@ public final class Delegation implements AutoCloseable {
     private static final String TABLE = "/v1/namespaces/{namespace}/tables/{table}";
     private static final Set<Operation> SHOW_A_TABLE =
             Set.of(Operation.LOAD_TABLE, Operation.CREATE_TABLE, Operation.REGISTER_TABLE);
-    private static final TableDirectories NOWHERE = new TableDirectories(List.of(), List.of(), false);
+    private static final DirectoryFinder.Found NOWHERE =
+            new DirectoryFinder.Found(null, new TableDirectories(List.of(), List.of(), false), false);
 
     /** The catalog's tag, then whose handout came with it, and until when that is fresh. Any node can judge it. */
     private static final Pattern TAG = Pattern.compile("(?:W/)?(\"[^\"~]+)~(\\w+)~(\\d{1,18})\"");
@@ -105,7 +116,7 @@ public final class Delegation implements AutoCloseable {
                 : catalog.handle(request.with(Map.of(TableReads.DEFINITION, "true")))
                         .thenComposeAsync(
                                 reply -> reply.status() == 200
-                                        ? afterCreate(call, request, reply)
+                                        ? afterCreate(call, request, reply, catalog)
                                         : completedFuture(reply),
                                 Threads.VIRTUAL);
     }
@@ -115,23 +126,46 @@ public final class Delegation implements AutoCloseable {
         mechanism.close();
     }
 
+    /** A query that runs across a rename keeps its table, if its principal has a grant on both names. */
     private CompletableFuture<Reply> serve(
-            Call call, TableIdentifier table, Function<Permit, CompletableFuture<Reply>> answer) {
-        Principal principal = call.principal();
-        return grants.privilegeOf(principal, table, null)
-                // A staged table's files are open only to those who could create it.
-                .thenCompose(privilege -> finder.find(
-                                table,
-                                null,
-                                privilege == Privilege.WRITE ? call.query().get(Permit.STAGED) : null)
-                        .thenCompose(found -> answer.apply(
-                                new Permit(principal, privilege, table, found.directories(), found.staged())))
-                        .thenCompose(reply ->
-                                grants.confirm(principal, table, privilege).thenApply(_ -> reply)))
+            Call call, TableIdentifier name, Function<Permit, CompletableFuture<Reply>> answer) {
+        String uuid = call.query().get(Permit.UUID);
+        return grants.privilegeOf(call.principal(), name, null)
+                .thenCompose(privilege -> {
+                    CompletableFuture<Permit> byName = permit(call, name, privilege);
+                    return uuid == null
+                            ? byName
+                            : byName.handle((permit, failure) -> failure == null && uuid.equals(permit.uuid()))
+                                    .thenCompose(isMeant -> isMeant ? completedFuture(name) : finder.follow(name, uuid))
+                                    .thenCompose(now -> now.equals(name) ? byName : afterRename(call, now));
+                })
+                .thenCompose(permit -> answer.apply(permit)
+                        .thenCompose(reply -> grants.confirm(permit.principal(), permit.table(), permit.privilege())
+                                .thenApply(_ -> reply)))
                 .exceptionally(failure -> {
                     Refusal refusal = refusalIn(failure);
                     return Reply.error(refusal.problem(), refusal.reason());
                 });
+    }
+
+    private CompletableFuture<Permit> permit(Call call, TableIdentifier name, Privilege privilege) {
+        // A staged table's files are open only to those who could create it.
+        return finder.find(
+                        name, null, privilege == Privilege.WRITE ? call.query().get(Permit.STAGED) : null)
+                .thenApply(found -> found.permit(call.principal(), privilege, name));
+    }
+
+    private CompletableFuture<Permit> afterRename(Call call, TableIdentifier now) {
+        return grants.privilegeOf(call.principal(), now, null)
+                .exceptionally(failure -> {
+                    // The usual reason would show the new name.
+                    throw Rejection.in(failure) == null
+                            ? new CompletionException(failure)
+                            : new Refusal(
+                                    Problem.FORBIDDEN,
+                                    "The table has been renamed, and the principal has no grant on its new name");
+                })
+                .thenCompose(privilege -> permit(call, now, privilege));
     }
 
     /** A 304 keeps the client's handout in use too, so it counts only if that is fresh and suits the caller. */
@@ -156,26 +190,56 @@ public final class Delegation implements AutoCloseable {
     }
 
     /** The change has landed, so no failure here may look like its refusal. */
-    private CompletableFuture<Reply> afterCreate(Call call, Request request, Reply reply) {
+    private CompletableFuture<Reply> afterCreate(Call call, Request request, Reply reply, Service catalog) {
         JsonNode sent = call.json();
         TableIdentifier table =
                 TableIdentifier.of(request.namespace(), sent.path("name").asText());
-        Reply shown = reply;
-        String staged = null;
-        if (request.operation() == Operation.CREATE_TABLE
-                && sent.path("stage-create").booleanValue()) {
-            // A reply from another node can be read only once.
-            byte[] body = reply.body();
-            shown = new Reply(200, reply.headers(), body, false);
-            staged = JsonUtil.parse(
-                    new String(body, UTF_8),
-                    json -> json.at("/metadata/location").asText());
-        }
-        return extend(shown, call.principal(), table, grants.privilegeOf(call.principal(), table, null), staged)
+        boolean isStaged = request.operation() == Operation.CREATE_TABLE
+                && sent.path("stage-create").booleanValue();
+        boolean isReplay = Boolean.parseBoolean(reply.headers().get(Headers.REPLAYED));
+        // A reply from another node can be read only once.
+        Reply shown = isStaged || isReplay ? new Reply(200, reply.headers(), reply.body(), reply.gzipped()) : reply;
+        String staged = isStaged ? metadataField(shown, "location") : null;
+        CompletableFuture<Privilege> granted = grants.privilegeOf(call.principal(), table, null);
+
+        CompletableFuture<Boolean> isOpen = !isReplay
+                ? completedFuture(true)
+                : isStillOpen(granted, table, isStaged ? null : metadataField(shown, "table-uuid"));
+        // Otherwise it is replayed once more, as for a client that asks for no access.
+        return isOpen.thenCompose(open ->
+                        open ? extend(shown, call.principal(), table, granted, staged) : catalog.handle(request))
                 .exceptionally(failure -> Reply.error(
                         Problem.UNAVAILABLE,
                         "The request succeeded, but no access to the table's storage can be given: "
                                 + Throwables.getRootCause(failure).getMessage()));
+    }
+
+    /** Whether a replay's principal still has a grant on the name, and the name its table, unless that was only staged. */
+    private CompletableFuture<Boolean> isStillOpen(
+            CompletableFuture<Privilege> granted, TableIdentifier name, @Nullable String uuid) {
+        return granted.thenCompose(_ -> uuid == null ? completedFuture(true) : finder.isOn(name, uuid))
+                .exceptionally(failure -> {
+                    if (Rejection.in(failure) == null) {
+                        throw new CompletionException(failure);
+                    }
+                    return false;
+                });
+    }
+
+    /** It builds no tree, since a registered table may be large. */
+    private static String metadataField(Reply reply, String name) {
+        InputStream stored = new ByteArrayInputStream(reply.body());
+        try (InputStream in = reply.gzipped() ? new GZIPInputStream(stored) : stored;
+                JsonParser json = new FilteringParserDelegate(
+                        JsonUtil.factory().createParser(in),
+                        new JsonPointerBasedFilter("/metadata/" + name),
+                        Inclusion.ONLY_INCLUDE_ALL,
+                        false)) {
+            json.nextToken();
+            return json.getText();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private CompletableFuture<Reply> extend(
@@ -186,13 +250,12 @@ public final class Delegation implements AutoCloseable {
             @Nullable String staged) {
         return granted.thenCompose(privilege -> finder.find(
                                 table, reply.headers().get(TableReads.DEFINITION), staged)
-                        .thenCompose(found -> mechanism.handOut(
-                                new Permit(principal, privilege, table, found.directories(), found.staged())))
+                        .thenCompose(found -> mechanism.handOut(found.permit(principal, privilege, table)))
                         .exceptionally(failure -> {
                             // The table must still load, or nobody could move it to a better place.
                             var _ = refusalIn(failure);
                             return Handout.of(
-                                    mechanism.referral(new Permit(principal, privilege, table, NOWHERE, false)),
+                                    mechanism.referral(NOWHERE.permit(principal, privilege, table)),
                                     null,
                                     null,
                                     Instant.EPOCH);

@@ -5,16 +5,27 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Iterables;
+import io.waybill.catalog.Principal;
+import io.waybill.catalog.names.Dropped;
+import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Namespaces;
 import io.waybill.catalog.names.TableDirectories;
+import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.server.http.Threads;
+import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Head;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,15 +38,25 @@ final class DirectoryFinder {
 
     private final Ledger ledger;
     private final TableDirectories.Bounds bounds;
-    private final Cache<String, TableDirectories> byDefinition = Caffeine.newBuilder()
+    private final Cache<String, Found> byDefinition = Caffeine.newBuilder()
             .expireAfterWrite(MAX_AGE)
             .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
-            .weigher((String _, TableDirectories found) -> 256
-                    + found.readable().stream().mapToInt(it -> 64 + it.length()).sum())
+            .weigher((String _, Found found) -> 384
+                    + found.directories().readable().stream()
+                            .mapToInt(it -> 64 + it.length())
+                            .sum())
             .executor(Runnable::run)
             .build();
 
-    record Found(TableDirectories directories, boolean staged) {}
+    /** The ledger has no row that leads from a table to its name. Each of these is checked before it is used. */
+    private final Cache<Long, TableIdentifier> newNames =
+            Caffeine.newBuilder().maximumSize(1000).executor(Runnable::run).build();
+
+    record Found(@Nullable String uuid, TableDirectories directories, boolean staged) {
+        Permit permit(Principal principal, Privilege privilege, TableIdentifier name) {
+            return new Permit(principal, privilege, name, uuid, directories, staged);
+        }
+    }
 
     DirectoryFinder(Ledger ledger, TableDirectories.Bounds bounds) {
         this.ledger = ledger;
@@ -47,23 +68,63 @@ final class DirectoryFinder {
      * @param staged a location that counts only if it is kept for a staged table of this name
      */
     CompletableFuture<Found> find(TableIdentifier name, @Nullable String definition, @Nullable String staged) {
-        TableDirectories known = definition == null ? null : byDefinition.getIfPresent(definition);
-        return known != null
-                ? completedFuture(new Found(known, false))
-                : ledger.sync().thenApplyAsync(_ -> ledger.read(rows -> read(rows, name, staged)), Threads.VIRTUAL);
+        Found known = definition == null ? null : byDefinition.getIfPresent(definition);
+        return known != null ? completedFuture(known) : synced(rows -> read(rows, name, definition, staged));
     }
 
-    private Found read(Rows rows, TableIdentifier name, @Nullable String staged) {
+    CompletableFuture<Boolean> isOn(TableIdentifier name, String uuid) {
+        return synced(rows -> Uuids.tables(rows, uuid).contains(Names.tableId(rows.get(Names.key(name)))));
+    }
+
+    /** What the table with a UUID is called now, if it was lately renamed from this name. Otherwise the name itself. */
+    CompletableFuture<TableIdentifier> follow(TableIdentifier name, String uuid) {
+        return synced(rows -> {
+            List<Long> former = FormerName.tables(rows, name);
+            return Uuids.tables(rows, uuid).stream()
+                    .filter(id -> former.contains(id) && !Dropped.isDropped(rows, id))
+                    .flatMap(id -> Stream.ofNullable(nameOf(rows, id)))
+                    .findFirst()
+                    .orElse(name);
+        });
+    }
+
+    private @Nullable TableIdentifier nameOf(Rows rows, Long tableId) {
+        return newNames.asMap().compute(tableId, (_, known) -> {
+            if (known != null && tableId.equals(Names.tableId(rows.get(Names.key(known))))) {
+                return known;
+            }
+            List<TableIdentifier> found = new ArrayList<>();
+            Namespaces.forEach(
+                    rows,
+                    namespace -> Names.forEachTable(rows, namespace, (name, id) -> {
+                        if (id.equals(tableId)) {
+                            found.add(name);
+                        }
+                    }));
+            return Iterables.getFirst(found, null);
+        });
+    }
+
+    private <T> CompletableFuture<T> synced(Function<Rows, T> reader) {
+        return ledger.sync().thenApplyAsync(_ -> ledger.read(reader), Threads.VIRTUAL);
+    }
+
+    private Found read(Rows rows, TableIdentifier name, @Nullable String shown, @Nullable String staged) {
         TableDirectories kept = staged == null ? null : TableDirectories.ofStaged(rows, name, staged, bounds);
         if (kept != null) {
-            return new Found(kept, true);
+            return new Found(null, kept, true);
         }
-        Long tableId = Names.tableId(rows.get(Names.key(name)));
-        if (tableId == null) {
+        // A swap may have landed since the owner's reply.
+        Long tableId =
+                shown == null ? Names.tableId(rows.get(Names.key(name))) : Long.valueOf(TableReads.tableOf(shown));
+        Definition.Placement placement = tableId == null ? null : Definition.placement(rows, tableId);
+        if (tableId == null || placement == null) {
             throw Names.noSuchTable(name);
         }
         boolean managed = Managed.in(name.namespace(), rows).collects(tableId);
-        String definition = TableReads.definitionOf(tableId, requireNonNull(Head.read(rows, tableId)), managed);
-        return new Found(byDefinition.get(definition, _ -> TableDirectories.of(rows, tableId, managed, bounds)), false);
+        String definition = TableReads.definitionOf(rows, tableId, requireNonNull(Head.read(rows, tableId)), managed);
+        return byDefinition.get(
+                definition,
+                _ -> new Found(placement.uuid(), TableDirectories.of(rows, tableId, managed, bounds), false));
     }
 }

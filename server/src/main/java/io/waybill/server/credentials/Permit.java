@@ -7,16 +7,26 @@ import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.rest.RESTUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one principal may do in storage through one table. Every {@link Mechanism} enforces exactly this.
  *
+ * @param uuid null if the table has yet to be created, or was not found
  * @param staged whether the table has yet to be created
  */
 record Permit(
-        Principal principal, Privilege privilege, TableIdentifier table, TableDirectories directories, boolean staged) {
+        Principal principal,
+        Privilege privilege,
+        TableIdentifier table,
+        @Nullable String uuid,
+        TableDirectories directories,
+        boolean staged) {
     /** The query parameter by which a staged table's client names its directory. */
     static final String STAGED = "staged";
+
+    /** The query parameter by which a client names the table that it loaded, whatever that is called by now. */
+    static final String UUID = "table-uuid";
 
     enum Action {
         /** Includes listing. */
@@ -30,7 +40,7 @@ record Permit(
     }
 
     Permit readOnly() {
-        return new Permit(principal, Privilege.READ, table, directories, staged);
+        return new Permit(principal, Privilege.READ, table, uuid, directories, staged);
     }
 
     /** The directories below which an action is allowed. */
@@ -58,7 +68,9 @@ record Permit(
                         encode(String.join("\u001f", table.namespace().levels())),
                         encode(table.name()),
                         name,
-                        staged ? "?" + STAGED + "=" + encode(directories.own().getFirst()) : "");
+                        staged
+                                ? "?" + STAGED + "=" + encode(directories.own().getFirst())
+                                : uuid == null ? "" : "?" + UUID + "=" + encode(uuid));
     }
 
     static String encode(String text) {

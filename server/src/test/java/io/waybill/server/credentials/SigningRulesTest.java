@@ -190,6 +190,7 @@ class SigningRulesTest {
                 Principal.named("ana"),
                 held,
                 TableIdentifier.of("db", "t"),
+                null,
                 new TableDirectories(List.of("s3://lake/db/t"), List.of("s3://lake/old"), false),
                 false);
     }

@@ -160,6 +160,7 @@ class VendingTest {
                 Principal.named(principal),
                 Privilege.WRITE,
                 TableIdentifier.of(Namespace.of(namespace), "t"),
+                null,
                 new TableDirectories(List.of("s3://bucket/" + directory), List.of(), false),
                 false);
     }
