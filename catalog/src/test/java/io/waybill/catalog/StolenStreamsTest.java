@@ -3,13 +3,14 @@ package io.waybill.catalog;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.primitives.Bytes;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import org.apache.avro.file.DataFileWriter;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -75,11 +76,11 @@ class StolenStreamsTest extends OnOneTable {
             withExceptions = AssertionError.class)
     void anAppenderCannotAddAFileWhoseRowsAreDamaged() throws IOException {
         DataFile file = newFile();
-        try (InputStream in = catalog.io.newInputFile(file.location()).newStream()) {
-            byte[] header = in.readAllBytes();
-            byte[] oneRowInNoBytes = {2, 0};
-            byte[] sync = Arrays.copyOfRange(header, header.length - 16, header.length);
-            catalog.io.addFile(file.location(), Bytes.concat(header, oneRowInNoBytes, sync));
+        try (var out = new DataFileWriter<>(new GenericDatumWriter<>())) {
+            out.create(
+                    AvroSchemaUtil.convert(table.schema(), "row"),
+                    table.io().newOutputFile(file.location()).createOrOverwrite());
+            out.appendEncoded(ByteBuffer.wrap(new byte[] {-1}));
         }
 
         assertThat(append(Principal.named("etl"), file, Map.of())).isEqualTo(403);
