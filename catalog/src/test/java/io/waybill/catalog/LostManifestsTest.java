@@ -124,6 +124,7 @@ class LostManifestsTest extends OnOneTable {
 
     private void restore() {
         catalog.owner = catalog.newNode(catalog.asRestored());
+        giveUpBrokenSnapshots();
         table.refresh();
     }
 }

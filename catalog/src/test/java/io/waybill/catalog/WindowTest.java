@@ -277,6 +277,7 @@ class WindowTest extends OnOneTable {
                 page(Map.of("forward", "true")).at("/entries/0/manifest-list").asText());
 
         catalog.owner = catalog.newNode(catalog.asRestored());
+        giveUpBrokenSnapshots();
 
         assertThat(pages(Map.of())).isEqualTo(all.subList(1, 6).reversed());
         assertThat(shown()).isEqualTo(all.subList(4, 6));
