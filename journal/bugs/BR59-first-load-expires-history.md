@@ -20,6 +20,9 @@ The search removes lost statistics unasked, since they can be computed again. A 
 | Let a second accept mean "as it is" | Built first. A resent accept would then serve missing files |
 | **Refuse until the files are back or the loss is accepted** | Chosen |
 
+The first build only appended a byte to the row of an unchecked table. Conditions compare prefixes, so an accept on a node that lagged served the table as it was.
+Seed 40 of the simulation found that. A takeover between the refusal and the accept had the same effect. These rows now have a prefix of their own.
+
 **Cost.** After a restore, each table whose snapshots an engine has expired since the restore point waits for `table accept`, and is searched twice. A save on the node's file system writes the whole store once.
 A node of 60f72f1d still expires unasked during a rolling upgrade.
 

@@ -167,7 +167,7 @@ public final class TableChecks {
             throw Names.noSuchTable(name);
         }
         long epoch = Gap.epochOf(ledger);
-        boolean wasAsked = CheckRow.isAboutHistory(transaction.get(CheckRow.key(tableId)), epoch);
+        boolean wasAsked = CheckRow.isAboutHistory(transaction.get(CheckRow.key(tableId)));
         transaction.put(CheckRow.key(tableId), wasAsked ? CheckRow.consented(epoch) : CheckRow.checked(epoch));
         return Outcome.done();
     }
@@ -276,7 +276,7 @@ public final class TableChecks {
         try {
             String missing = search.missingFromHeads(table.heads());
             if (missing != null) {
-                if (CheckRow.isAboutHistory(row, checked.epoch)) { // An accept must now mean this loss.
+                if (CheckRow.isAboutHistory(row)) { // An accept must now mean this loss.
                     var _ = record(basis, tableId, CheckRow.unchecked(ledger.now()));
                     return null;
                 }

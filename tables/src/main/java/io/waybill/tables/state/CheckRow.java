@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Earlier releases wrote the bare time without having looked for data files, so only a time with a flag after it counts.
  */
 public final class CheckRow {
+    /** No other value begins with this. Conditions compare prefixes, so a stale read of one that did would hold. */
+    private static final long ABOUT_HISTORY = Long.MIN_VALUE;
+
     private CheckRow() {}
 
     public static byte[] key(long tableId) {
@@ -41,17 +44,17 @@ public final class CheckRow {
 
     /** An unchecked table whose refs are whole, and whose search has stopped at an older snapshot that lacks a file. */
     public static byte[] awaitingConsent(long epoch) {
-        return new Packer().raw(unchecked(epoch)).tag('?').pack();
+        return new Packer().fixed(ABOUT_HISTORY).fixed(epoch).tag('?').pack();
     }
 
     /** An unchecked table whose search may expire such snapshots. */
     public static byte[] consented(long epoch) {
-        return new Packer().raw(unchecked(epoch)).tag('!').pack();
+        return new Packer().fixed(ABOUT_HISTORY).fixed(epoch).tag('!').pack();
     }
 
-    /** Whether a row is one of those two. */
-    public static boolean isAboutHistory(byte @Nullable [] row, long epoch) {
-        return Arrays.equals(row, awaitingConsent(epoch)) || Arrays.equals(row, consented(epoch));
+    /** Whether a row is one of those two, of any epoch. */
+    public static boolean isAboutHistory(byte @Nullable [] row) {
+        return row != null && Longs.fromByteArray(row) == ABOUT_HISTORY;
     }
 
     /** False if every table is known to be checked. */
