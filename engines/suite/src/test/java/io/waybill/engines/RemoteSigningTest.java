@@ -67,11 +67,18 @@ class RemoteSigningTest extends DelegationScenario {
 
         String upload = send("POST", target + "?uploads", Map.of(), Map.of(), "")
                 .replaceAll("(?s).*<UploadId>|</UploadId>.*", "");
-        assertThat(send("PUT", target + "?partNumber=1&uploadId=" + upload, Map.of(), fromTheirs, "")).contains("PreconditionFailed");
-// Only the handler of parts looks for the upload, so this one is not unpacked.
-assertThat(send("PUT", target + "?partNumber=1&uploadId=AAAA", Map.of(), Map.of("x-amz-meta-snowball-auto-extract", "true"), "")).contains("NoSuchUpload");
+        assertThat(send("PUT", target + "?partNumber=1&uploadId=" + upload, Map.of(), fromTheirs, ""))
+                .contains("PreconditionFailed");
+        // Only the handler of parts looks for the upload, so this one is not unpacked.
+        assertThat(send(
+                        "PUT",
+                        target + "?partNumber=1&uploadId=AAAA",
+                        Map.of(),
+                        Map.of("x-amz-meta-snowball-auto-extract", "true"),
+                        ""))
+                .contains("NoSuchUpload");
 
-assertThat(send("PUT", target, Map.of("x-amz-copy-source", pathOf(own)), Map.of(), ""))
+        assertThat(send("PUT", target, Map.of("x-amz-copy-source", pathOf(own)), Map.of(), ""))
                 .contains("CopyObjectResult");
         assertThat(read(table.io(), own + "-copy")).isEqualTo("rows");
     }
