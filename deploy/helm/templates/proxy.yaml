@@ -64,7 +64,7 @@ spec:
                 [ "$now" = "$seen" ] || kill -USR2 $$$$
                 seen=$now
               done &
-              exec haproxy -W -db -n 16000 -f /etc/waybill/haproxy.cfg
+              exec haproxy -W -db -f /etc/waybill/haproxy.cfg
           ports:
             - {name: https, containerPort: {{ .Values.ports.http }}}
           readinessProbe:
