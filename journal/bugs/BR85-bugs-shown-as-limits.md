@@ -11,4 +11,4 @@
 **Fix, begun.** Give each an expected failure that asks for the right behaviour, and a row in [the known issues](../../docs/known-issues.md). That has been done for [the census's 503](BR71-denied-file-stops-a-table.md),
 [clocks that are all behind](BR53-wrong-clocks-expire-keys.md) and [a gateway's page](BR72-page-passes-for-an-upload.md), among others. Nobody has yet checked the whole list again.
 
-**Test.** None. No check compares the known issues with the expected failures.
+**Test.** `KnownIssuesTest` compares the known issues with the Java tests that are expected to fail. Its first run found one without a row. Python's are not compared.

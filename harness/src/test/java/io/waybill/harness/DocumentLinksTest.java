@@ -12,7 +12,6 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +24,7 @@ class DocumentLinksTest {
 
     @Test
     void everyLinkLeadsToAFileAndAHeading() throws IOException {
-        List<Path> pages = pagesUnder(Path.of(".."));
+        List<Path> pages = ProjectFiles.named(".*\\.md");
         List<String> broken = new ArrayList<>();
         for (Path page : pages) {
             brokenLinks(page).forEach(link -> broken.add(page + ": " + link));
@@ -49,22 +48,6 @@ class DocumentLinksTest {
                 """);
 
         assertThat(brokenLinks(page)).containsExactly("gone.md", "page.md#twice-2", "#comment");
-    }
-
-    /** Leaves out what builds and tests write, which changes while this runs. */
-    private static List<Path> pagesUnder(Path dir) throws IOException {
-        List<Path> pages = new ArrayList<>();
-        try (Stream<Path> children = Files.list(dir)) {
-            for (Path child : children.toList()) {
-                String name = child.getFileName().toString();
-                if (name.endsWith(".md")) {
-                    pages.add(child);
-                } else if (Files.isDirectory(child) && !name.startsWith(".") && !name.equals("target")) {
-                    pages.addAll(pagesUnder(child));
-                }
-            }
-        }
-        return pages;
     }
 
     private static List<String> brokenLinks(Path page) throws IOException {

@@ -6,6 +6,7 @@ import static io.waybill.ledger.raft.TestCluster.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Messenger.Kind;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.net.PacketFilter;
@@ -88,6 +89,19 @@ class PartialCutTest {
         for (int look = 0; look < 1200; look++) {
             assertThat(cluster.node(follower).status().ready()).isTrue();
             Thread.sleep(50);
+        }
+    }
+
+    @Test
+    @ExpectedToFail("Its echoes take 40 kB a second")
+    void anIdleNodeLeavesANarrowLinkFree() throws InterruptedException {
+        start(3);
+        Messenger follower =
+                cluster.node(cluster.others(cluster.leader()).getFirst()).messenger();
+
+        for (int second = 0; second < 60; second++) {
+            assertThat(follower.bytesSent()).isLessThan(600_000);
+            Thread.sleep(1000);
         }
     }
 
