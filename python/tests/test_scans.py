@@ -6,6 +6,7 @@ import pyarrow as pa
 import pytest
 from conftest import Cluster
 from deletes import commit_deletes
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.manifest import DataFileContent
 from pyiceberg.types import LongType
 from test_catalog import ours
@@ -29,6 +30,19 @@ def test_an_old_snapshot_is_filtered_by_its_own_columns(cluster: Cluster, name: 
     ):
         assert scan.to_arrow().to_pylist() == [{"id": 1, "kg": 5}]
     assert table.scan("kg = 5").count() == 0
+
+
+def test_a_plain_catalogs_delete_goes_by_the_current_columns(cluster: Cluster, name: str) -> None:
+    """The corrections reach every catalog of the process, and PyIceberg plans a delete by a scan of its branch."""
+    rows = pa.table({"price": [1, 2], "cents": [100, 200]})
+    table = RestCatalog("plain", uri=cluster.uris[0]).create_table(name, rows.schema)
+    table.append(rows)
+    table.update_schema().delete_column("price").commit()
+    table.update_schema().rename_column("cents", "price").commit()
+
+    table.delete("price = 100")
+
+    assert table.scan().to_arrow().to_pylist() == [{"price": 200}]
 
 
 @pytest.mark.parametrize("rows", ["hr != 1", "not hr = 1", "hr not in (1, 5)", "hr is null"])

@@ -9,13 +9,26 @@ from pyiceberg.expressions.visitors import ResidualEvaluator
 from pyiceberg.manifest import DataFile, DataFileContent
 from pyiceberg.schema import Schema
 from pyiceberg.table import DataScan, TableScan
+from pyiceberg.table.refs import SnapshotRefType
 from pyiceberg.typedef import Record
 
 _stock_init = TableScan.__init__
+_stock_use_ref = TableScan.use_ref
 _stock_metrics_evaluator = DataScan._build_metrics_evaluator
 _stock_residual_for = ResidualEvaluator.residual_for
 
 _METRICS = ("value_counts", "null_value_counts", "nan_value_counts", "lower_bounds", "upper_bounds")
+
+
+class _BranchHead(int):
+    """The id of a snapshot that is scanned as a branch, whose columns are today's. It survives copies of the scan."""
+
+
+def _use_ref(scan: TableScan, name: str) -> TableScan:
+    fixed = _stock_use_ref(scan, name)
+    ref = scan.table_metadata.refs[name]
+    is_branch = ref.snapshot_ref_type == SnapshotRefType.BRANCH
+    return scan.update(snapshot_id=_BranchHead(ref.snapshot_id)) if is_branch else fixed
 
 
 @functools.wraps(_stock_init)  # PyIceberg copies a scan by this signature.
@@ -25,7 +38,7 @@ def _init(scan: TableScan, *arguments: Any, **options: Any) -> None:
     table = scan.table_metadata
     snapshot = None if scan.snapshot_id is None else table.snapshot_by_id(scan.snapshot_id)
     then = None if snapshot is None or snapshot.schema_id is None else table.schema_by_id(snapshot.schema_id)
-    if then is None:
+    if then is None or isinstance(scan.snapshot_id, _BranchHead):
         return
     old, new = _ids(then, scan.case_sensitive), _ids(table.schema(), scan.case_sensitive)
     names = {name if scan.case_sensitive else name.lower() for name in _columns(scan.row_filter)}
@@ -70,5 +83,6 @@ def _residual_for(evaluator: ResidualEvaluator, partition_data: Record) -> Boole
 
 def install() -> None:
     TableScan.__init__ = _init  # type: ignore
+    TableScan.use_ref = _use_ref  # type: ignore
     DataScan._build_metrics_evaluator = _metrics_evaluator  # type: ignore
     ResidualEvaluator.residual_for = _residual_for  # type: ignore
