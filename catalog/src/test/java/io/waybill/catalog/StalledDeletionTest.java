@@ -81,6 +81,25 @@ class StalledDeletionTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A purge gives up beside a table that was unreadable at its last survey",
+            withExceptions = AssertionError.class)
+    void aPurgeThatFallsDueJustAfterSuchAnExpiryDeletesItsFiles() {
+        Table registered = registerTableWhoseOldList(_ -> "s3://former/list.avro");
+        List<String> erased = erase(1);
+        purge("t");
+        registered
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
+
+        sweepForDays();
+
+        assertThat(erased).noneMatch(catalog.io::fileExists);
+    }
+
+    @Test
     void aFileAtTheTopOfTheWarehouseHoldsUpNoOtherTable() {
         addToAnotherTable("/seed.parquet");
 

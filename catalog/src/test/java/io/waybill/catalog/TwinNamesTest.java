@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** MinIO takes {@code s3://bucket//key} for {@code s3://bucket/key}, in a warehouse that is a whole bucket. */
 class TwinNamesTest {
@@ -102,6 +104,31 @@ class TwinNamesTest {
                 name -> link.resolve(lake.relativize(onDisk(name))).toString());
     }
 
+    @Test
+    @ExpectedToFail(value = "The catalog resolves no name outside the warehouse", withExceptions = AssertionError.class)
+    void theCollectorSparesAFileThatIsLiveThroughALinkFromOutside(@TempDir Path lake, @TempDir Path outside)
+            throws IOException {
+        Path link = Files.createSymbolicLink(outside.resolve("lake"), lake);
+        serve(lake.toString());
+
+        assertSparedUnder(name -> link.resolve(lake.relativize(onDisk(name))).toString());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The index of directories has no place outside the warehouse to which a link leads",
+            withExceptions = AssertionError.class)
+    void theCollectorSparesAFileOutsideThatTwoTablesReachThroughTwoLinks(@TempDir Path lake, @TempDir Path disk)
+            throws IOException {
+        Path first = Files.createSymbolicLink(lake.resolve(TestCatalog.NAMESPACE.toString()), disk);
+        Path second = Files.createSymbolicLink(lake.resolve("cold"), disk);
+        serve(lake.toString());
+
+        assertSparedInARegisteredTableUnder(
+                lake.toString(),
+                name -> second.resolve(first.relativize(onDisk(name))).toString());
+    }
+
     private void assertSparedInARegisteredTableUnder(String root, UnaryOperator<String> secondName) {
         Table table = managed("lender");
         DataFile file = Lake.file(table);
@@ -125,7 +152,7 @@ class TwinNamesTest {
                 Operation.REGISTER_TABLE,
                 "",
                 "{\"name\": \"borrower\", \"metadata-location\": \"%s\"}".formatted(metadata));
-        assertThat(registered.status()).as(TestCatalog.text(registered)).isEqualTo(200);
+        checkState(registered.status() == 200, TestCatalog.text(registered));
 
         collect();
 

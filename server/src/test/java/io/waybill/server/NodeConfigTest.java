@@ -13,6 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeConfigTest {
@@ -52,6 +53,19 @@ class NodeConfigTest {
         assertThat(config.id()).isEqualTo("n3");
         assertThat(config.duration(Option.ELECTION_TIMEOUT)).isEqualTo(Duration.ofSeconds(2));
         assertThat(config.storage()).isEqualTo(Map.of("s3.access-key-id", "key"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "'', false",
+        "storage.io-impl=org.apache.iceberg.aws.s3.S3FileIO, false",
+        "storage.io-impl=io.waybill.storage.s3.LeanS3FileIO, false",
+        "storage.io-impl=io.waybill.storage.LocalFileIO, false",
+        "storage.io-impl=org.apache.iceberg.io.ResolvingFileIO, true"
+    })
+    void onlyAForeignFileIoIsTakenToHideItsRetries(String setting, boolean hides) throws IOException {
+        assertThat(load("warehouse=s3://lake\n" + setting, Map.of()).catalog().hidesRetries())
+                .isEqualTo(hides);
     }
 
     @Test

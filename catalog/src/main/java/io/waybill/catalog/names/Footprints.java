@@ -11,6 +11,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.cleanup.FootprintScan;
 import io.waybill.tables.commit.Encryption;
@@ -26,7 +27,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +132,12 @@ public final class Footprints {
 
     private static void survey(long tableId, Ledger ledger, Warehouse warehouse) {
         Overlay rows = new Overlay(ledger.rows(), List.of());
-        Unreadable obstacle = scan(tableId, rows, ledger, warehouse);
+        TableState table = TableState.read(ledger, tableId, null);
+        Unreadable obstacle = null;
+        if (table != null) {
+            FootprintScan scan = scan(table, rows, ledger, warehouse);
+            obstacle = scan.loss() != null && mayHaveLeftUnread(tableId, ledger.rows()) ? scan.loss() : scan.obstacle();
+        }
         if (obstacle != null) {
             LOG.warn(
                     "The catalog cannot read {}, which may name other tables' files. Their deletion stops",
@@ -143,9 +148,17 @@ public final class Footprints {
         write(rows, new Condition.StartsWith(Footprint.unknownKey(tableId), new byte[0]), ledger);
     }
 
+    /** A table that was created here has entered its files with each commit. */
+    private static boolean mayHaveLeftUnread(long tableId, Rows rows) {
+        return Dropped.isDropped(rows, tableId)
+                && !Dropped.isToBePurged(rows, tableId)
+                && Footprint.hasAdopted(rows, tableId);
+    }
+
     /**
      * Takes back the note that a table is {@link Unreadable}, if storage shows its files by now or their snapshots have expired. In
      * that case it first waits for the readers, backups and restore points that may still have those snapshots.
+     * A file that is gone has shown nothing, so the note stays. That holds even for a table with a name, since a restore forgets that it left.
      */
     public static void surveyAgain(long tableId, Ledger ledger, Warehouse warehouse) {
         byte[] mark = Footprint.unreadableKey(tableId);
@@ -157,7 +170,11 @@ public final class Footprints {
         Unreadable noted = Unreadable.read(row);
         Overlay rows = new Overlay(ledger.rows(), List.of());
         if (noted.expiredByMillis() == 0) {
-            Unreadable obstacle = scan(tableId, rows, ledger, warehouse);
+            FootprintScan scan = scan(table, rows, ledger, warehouse);
+            if (scan.loss() != null) {
+                return;
+            }
+            Unreadable obstacle = scan.obstacle();
             TableState later = requireNonNullElse(TableState.read(ledger, tableId, null), table);
             if (obstacle == null && noted.snapshotsRemoved() == FootprintScan.snapshotsRemovedFrom(later)) {
                 rows.delete(mark);
@@ -170,16 +187,12 @@ public final class Footprints {
         write(rows, new Condition.StartsWith(mark, row), ledger);
     }
 
-    private static @Nullable Unreadable scan(long tableId, Overlay rows, Ledger ledger, Warehouse warehouse) {
-        TableState table = TableState.read(ledger, tableId, null);
-        if (table == null) {
-            return null;
-        }
+    private static FootprintScan scan(TableState table, Overlay rows, Ledger ledger, Warehouse warehouse) {
         FootprintScan scan = new FootprintScan(table, rows, warehouse);
         scan.readHistory();
         Parallel.await(ledger.sync());
-        scan.readHeadsOf(requireNonNullElse(TableState.read(ledger, tableId, null), table));
-        return scan.obstacle();
+        scan.readHeadsOf(requireNonNullElse(TableState.read(ledger, table.id(), null), table));
+        return scan;
     }
 
     /** The edit of the mark must be the last. Once another node has changed it, or erased the table, nothing more is entered. */

@@ -23,6 +23,7 @@ public final class FootprintScan {
     private final Warehouse warehouse;
     private @Nullable String unreadable;
     private @Nullable String refused;
+    private @Nullable String gone;
 
     public FootprintScan(TableState table, Overlay rows, Warehouse warehouse) {
         this.table = table;
@@ -43,14 +44,22 @@ public final class FootprintScan {
                         .forEach(name -> Footprint.addFile(rows, table.id(), table.definition(), name)));
     }
 
-    /** Null if it has read all. */
+    /** Null if it has read all that exists. */
     public @Nullable Unreadable obstacle() {
-        String file = unreadable != null ? unreadable : refused;
+        return unreadable != null ? noteOn(unreadable, false) : noteOn(refused, true);
+    }
+
+    /** Null unless a list or manifest is gone. The files that it named may live on, in a catalog that the table has moved to. */
+    public @Nullable Unreadable loss() {
+        return noteOn(gone, false);
+    }
+
+    private @Nullable Unreadable noteOn(@Nullable String file, boolean isRefused) {
         return file == null
                 ? null
                 : new Unreadable(
                         table.id(),
-                        unreadable == null,
+                        isRefused,
                         snapshotsRemovedFrom(table),
                         0,
                         MetadataJson.quote(Ascii.truncate(file, LONGEST_NAME, "...")));
@@ -84,6 +93,7 @@ public final class FootprintScan {
                         Stream.of(file, warehouse.withoutLinks(file)).distinct().forEach(this::enter));
         unreadable = walk.unreadable().orElse(unreadable);
         refused = walk.refused().orElse(refused);
+        gone = walk.gone().orElse(gone);
     }
 
     private synchronized void enter(String file) {

@@ -31,6 +31,7 @@ public final class HistoryWalk {
 
     private volatile @Nullable String unreadable;
     private volatile @Nullable String refused;
+    private volatile @Nullable String gone;
     private boolean passesRefusals;
     private boolean failed;
 
@@ -78,6 +79,11 @@ public final class HistoryWalk {
     /** One of the files that storage has refused. */
     Optional<String> refused() {
         return Optional.ofNullable(refused);
+    }
+
+    /** One of the files that no longer exist. */
+    Optional<String> gone() {
+        return Optional.ofNullable(gone);
     }
 
     /** One of the files for which it has {@link #metUnreadable}. */
@@ -132,7 +138,9 @@ public final class HistoryWalk {
                 return true;
             });
         } catch (Refusal _) {
-            if (!MissingFiles.isGone(location, warehouse)) {
+            if (MissingFiles.isGone(location, warehouse)) {
+                gone = location;
+            } else {
                 unreadable = location;
             }
         } catch (StorageException e) {

@@ -3,12 +3,19 @@ package io.waybill.tables.files;
 import io.waybill.tables.Refusal;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** In a warehouse that is a directory, a symbolic link gives a file a second name that no comparison of names can see. */
 final class Links {
+    /** Java has no classes for these errors, which say that a name leads to no file. */
+    private static final Pattern LEADS_NOWHERE =
+            Pattern.compile("Not a directory|Too many levels of symbolic links|File name too long");
+
     private Links() {}
 
     /**
@@ -43,12 +50,22 @@ final class Links {
                 : ownNames.getFirst().toString();
     }
 
+    /** Follows links as far as the node may look. It cannot delete in a directory that is closed to it either. */
     static Path realPathOf(Path path) {
         try {
             return path.toRealPath();
         } catch (NoSuchFileException _) {
             return path;
+        } catch (AccessDeniedException _) {
+            Path parent = path.getParent();
+            return parent == null ? path : realPathOf(parent).resolve(path.getFileName());
         } catch (IOException e) {
+            if (e instanceof FileSystemException failure
+                    && LEADS_NOWHERE
+                            .matcher(String.valueOf(failure.getReason()))
+                            .lookingAt()) {
+                return path;
+            }
             throw new StorageException(path.toString(), new UncheckedIOException(e));
         }
     }

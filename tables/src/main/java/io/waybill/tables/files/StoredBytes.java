@@ -21,17 +21,27 @@ final class StoredBytes extends InputStream {
     /** Null if there is no such file, which some FileIOs find out only at the first byte. */
     static @Nullable InputStream open(FileIO io, String location) {
         try {
-            PushbackInputStream in =
-                    new PushbackInputStream(io.newInputFile(location).newStream());
-            int first = in.read();
-            if (first >= 0) {
-                in.unread(first);
-            }
-            return new StoredBytes(location, in);
+            return new StoredBytes(location, begin(io.newInputFile(location).newStream()));
         } catch (NotFoundException _) {
             return null;
         } catch (IOException | RuntimeException e) {
             throw new StorageException(location, e);
+        }
+    }
+
+    /** Reads a byte ahead, and closes the stream if that fails. */
+    private static InputStream begin(InputStream stream) throws IOException {
+        PushbackInputStream in = new PushbackInputStream(stream);
+        try {
+            int first = in.read();
+            if (first >= 0) {
+                in.unread(first);
+            }
+            return in;
+        } catch (IOException | RuntimeException e) {
+            try (in) {
+                throw e;
+            }
         }
     }
 

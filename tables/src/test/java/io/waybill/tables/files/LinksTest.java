@@ -1,16 +1,21 @@
 package io.waybill.tables.files;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.waybill.tables.Refusal;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +46,38 @@ class LinksTest {
     @ValueSource(strings = {"data/a", "cold/c"})
     void aFilesOnlyNameInTheWarehouseMayHaveLinks(String name) {
         assertThatCode(() -> check(name, true)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"data/a/below", "loop/a"})
+    void anUncheckedNameMayLeadNowhere(String name) throws IOException {
+        Files.createSymbolicLink(directory.resolve("lake/loop"), Path.of("loop"));
+
+        assertThatCode(() -> check(name, false)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aNameInAClosedDirectoryIsResolvedUpToThat() throws IOException {
+        Path closed = failing(directory.resolve("lake/latest/a"), new AccessDeniedException("a"));
+
+        assertThat(Links.realPathOf(closed)).isEqualTo(directory.toRealPath().resolve("disk/data/a"));
+    }
+
+    @Test
+    void aFailingDiskHidesNoLink() {
+        Path link = failing(directory.resolve("lake/data/b"), new FileSystemException("b", null, "Input/output error"));
+
+        assertThatThrownBy(() -> Links.realPathOf(link)).isInstanceOf(StorageException.class);
+    }
+
+    /** No mode closes a directory to root, as whom tests may run. */
+    private static Path failing(Path path, IOException failure) {
+        return Reflection.newProxy(Path.class, (_, method, arguments) -> {
+            if (method.getName().equals("toRealPath")) {
+                throw failure;
+            }
+            return method.invoke(path, arguments);
+        });
     }
 
     private void check(String name, boolean checksDataFiles) {
