@@ -18,4 +18,9 @@
 # A pod comes back at another address.
 resolvers pods
     parse-resolv-conf
+    # The health checks tell which nodes serve, so an outage of DNS must not take their addresses away.
+    hold timeout 24d
+    hold refused 24d
+    hold nx 24d
+    hold other 24d
 {{- end -}}

@@ -111,6 +111,12 @@ class ChartValuesTest {
                         shipped.stream().filter(line -> line.contains("$NODE1")).toList());
     }
 
+    @Test
+    void theProxyKeepsItsAddressesThroughAnOutageOfDns() throws Exception {
+        assertThat(render("{}").proxyConfig())
+                .contains("hold timeout 24d", "hold refused 24d", "hold nx 24d", "hold other 24d");
+    }
+
     private Chart render(String values) throws Exception {
         return Chart.render(Operator.CHECKOUT, dir, values);
     }
