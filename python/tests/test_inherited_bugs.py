@@ -165,19 +165,32 @@ def test_position_deletes_in_trinos_encoding_are_read(cluster: Cluster, name: st
     assert scan.to_table([FileScanTask(task.file, {deletes})])["id"].to_pylist() == [2]
 
 
+def delete_by_key(table: Table, key: int) -> None:
+    path = stored(table, pa.table({"id": [key]}, table.schema().as_arrow()))
+    bounds = {1: key.to_bytes(8, "little")}
+    delete = described(
+        table, path, 1, DataFileContent.EQUALITY_DELETES, equality_ids=[1], lower_bounds=bounds, upper_bounds=bounds
+    )
+    commit_deletes(table, delete)
+
+
+def test_a_delete_lands_beside_an_equality_delete_of_other_keys(cluster: Cluster, name: str) -> None:
+    table = table_of(pa.table({"id": [1, 2, 3]}), cluster, name)
+    delete_by_key(table, 100)
+
+    table.delete("id = 1")
+
+    assert table.scan("id < 100").to_arrow()["id"].to_pylist() == [2, 3]
+
+
 @pytest.mark.parametrize("stock", [False, True])
 def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, name: str, stock: bool) -> None:
     table = table_of(pa.table({"id": [1, 2, 3]}), cluster, name)
-    path = stored(table, pa.table({"id": [3]}, table.schema().as_arrow()))
-    three = {1: (3).to_bytes(8, "little")}
-    delete = described(
-        table, path, 1, DataFileContent.EQUALITY_DELETES, equality_ids=[1], lower_bounds=three, upper_bounds=three
-    )
-    commit_deletes(table, delete)
+    delete_by_key(table, 3)
     if stock:
         table = load_catalog("plain", uri=cluster.uris[0]).load_table(name)
 
-    with pytest.raises(BadRequestError if stock else ValueError, match="equality deletes"):
+    with pytest.raises(BadRequestError, match="equality deletes"):
         table.delete("id = 1")
 
     (task,) = table.refresh().scan("id = 2").plan_files()

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 
 from pyiceberg.expressions import AlwaysFalse, AlwaysTrue, And, BooleanExpression, Not, Or
 from pyiceberg.expressions.parser import parse
-from pyiceberg.manifest import DataFileContent, ManifestContent, ManifestEntry
+from pyiceberg.manifest import ManifestEntry
 from pyiceberg.table import ALWAYS_TRUE, CreateTableTransaction, StagedTable, Table, Transaction, UpsertResult
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.table.refs import MAIN_BRANCH, SnapshotRef
@@ -321,9 +321,6 @@ class _Overwrite(_Vetted, _OverwriteFiles):
 
     def _deleted_entries(self) -> list[ManifestEntry]:
         """PyIceberg leaves the id of the snapshot that added each file, so other writers' validations miss them."""
-        removed = super()._deleted_entries()
-        if self._added_data_files and self._transaction._in_step:
-            self._require_no_equality_deletes(removed)
         return [
             ManifestEntry.from_args(
                 status=entry.status,
@@ -332,22 +329,8 @@ class _Overwrite(_Vetted, _OverwriteFiles):
                 file_sequence_number=entry.file_sequence_number,
                 data_file=entry.data_file,
             )
-            for entry in removed
+            for entry in super()._deleted_entries()
         ]
-
-    def _require_no_equality_deletes(self, copied: list[ManifestEntry]) -> None:
-        """PyIceberg sees only those that its filter matches. The others' rows would come back in the copies."""
-        parent = self._transaction.table_metadata.snapshot_by_id(self._parent_snapshot_id or -1)
-        for manifest in parent.manifests(self._io) if parent else ():
-            if manifest.content != ManifestContent.DELETES:
-                continue
-            for delete in manifest.fetch_manifest_entry(self._io):
-                if delete.data_file.content == DataFileContent.EQUALITY_DELETES and any(
-                    _reaches(delete, entry) for entry in copied
-                ):
-                    raise ValueError(
-                        "Cannot rewrite a file that equality deletes apply to. Compact the table, or use another engine"
-                    )
 
 
 class _NotedUpdate(_Update):
@@ -389,14 +372,6 @@ def _as_if_published(staged: tuple[TableUpdate, ...], metadata: TableMetadata) -
         return metadata
     head = SnapshotRef.model_validate({"snapshot-id": added[-1], "type": "branch"})
     return metadata.model_copy(update={"refs": metadata.refs | {MAIN_BRANCH: head}, "current_snapshot_id": added[-1]})
-
-
-def _reaches(delete: ManifestEntry, data: ManifestEntry) -> bool:
-    partition = delete.data_file.partition
-    # On format 1, a spec without partitions may have fields that are always null.
-    may_be_global = all(partition[n] is None for n in range(len(partition)))
-    is_later = (delete.sequence_number or 0) > (data.sequence_number or 0)
-    return is_later and (may_be_global or repr(partition) == repr(data.data_file.partition))
 
 
 def _summaries(updates: tuple[TableUpdate, ...]) -> list[Summary]:
