@@ -55,7 +55,7 @@ public final class Decider {
     private static final Duration MAX_CLOCK_LEAD = Duration.ofMinutes(5);
 
     /** A record stays until its key is a day old, so one for a key from the far future would stay for ever. */
-    private static final Duration MAX_RECORDED_LEAD = Duration.ofDays(7);
+    static final Duration MAX_RECORDED_LEAD = Duration.ofDays(7);
 
     private static final int MAX_TRIES = 100;
     private static final Condition NEVER_SECURED = new Condition.Absent(CheckedProperties.securedKey());
@@ -111,10 +111,12 @@ public final class Decider {
                     refuse);
         }
         UUID own = keyFor(caller, fingerprint, snapshotMillis);
+        // The fence is read before the stored key is chosen.
+        List<Condition> basis = basisOf(caller, own);
         Ticket ticket = new Ticket(
                 stored(own, caller.principal()),
                 fingerprint.high(),
-                basisOf(caller),
+                basis,
                 caller.principal().name(),
                 null);
         CompletableFuture<Void> mine = new CompletableFuture<>();
@@ -266,7 +268,7 @@ public final class Decider {
 
     /**
      * The key under which the ledger records a principal's key. One that was decided under a {@linkplain KeySpace#former
-     * former key} stays there.
+     * former key} stays there, and so does one that was {@linkplain OpenedKeys opened} first.
      */
     private UUID stored(UUID key, Principal principal) {
         UUID stored = KeySpace.stored(key, principal);
@@ -274,9 +276,12 @@ public final class Decider {
             return stored;
         }
         if (!caughtUp) {
-            // Nothing records a former key any more, so after this the node has them all.
+            // Only opened keys are still recorded under a former key, so after this the node has all others.
             Parallel.await(ledger.sync());
             caughtUp = true;
+        }
+        if (OpenedKeys.isOpen(ledger, key) && !KeySpace.isDecided(ledger, key, principal)) {
+            return key;
         }
         // A key from a clock that ran ahead outlives its record's answer, and must not be taken for unseen then.
         long mintedAt = Keys.mintedAtMillis(key);
@@ -290,12 +295,14 @@ public final class Decider {
 
     /**
      * The rules that allowed a request. An open cluster's must land before authentication begins, since its resend then
-     * comes under another key.
+     * comes under another key. For the same reason, a principal's must land before its key is opened.
      */
-    private List<Condition> basisOf(Caller caller) {
+    private List<Condition> basisOf(Caller caller, UUID key) {
         List<Condition> basis = new ArrayList<>(caller.clearance().basis());
         if (isOnOpenCluster(caller)) {
             basis.add(NEVER_SECURED);
+        } else if (!caller.principal().isAnonymous() && caller.key() != null) {
+            basis.add(OpenedKeys.fence(ledger.rows(), key));
         }
         return basis;
     }

@@ -45,6 +45,11 @@ public final class KeySpace {
         return hashed(key, new Packer().text("").fixed(request.high()).fixed(request.low()));
     }
 
+    /** Where it is recorded that a key is among the {@link OpenedKeys}. */
+    static UUID ofOpening(UUID key) {
+        return hashed(key, new Packer().text(""));
+    }
+
     private static UUID hashed(UUID key, Packer owner) {
         byte[] owned = new Packer()
                 .fixed(key.getMostSignificantBits())

@@ -2,13 +2,13 @@ package io.waybill.server.security;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.base.Suppliers;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Events;
 import io.waybill.catalog.keys.KeySpace;
+import io.waybill.catalog.keys.OpenedKeys;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
@@ -19,7 +19,7 @@ import io.waybill.server.http.Gate;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Threads;
 import io.waybill.tables.files.Parallel;
-import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -27,8 +27,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /** Access for everyone, for as long as the cluster has no authentication. */
 public final class OpenAccess implements AccessControl {
@@ -40,17 +40,15 @@ public final class OpenAccess implements AccessControl {
             "This node has had no majority since it started, so it cannot tell whether the cluster has authentication."
                     + " Stop it and use 'backup salvage', or start it with auth.off=true";
 
-    /** How long other nodes may go on with authentication while they are restarted one by one. */
-    private static final Duration LONGEST_SWITCH = Duration.ofHours(1);
+    private record ReadRules(String version, Rules rules) {}
 
     private final Ledger ledger;
-    private final Supplier<Rules> rules;
     private final Gate gate;
     private final BooleanSupplier isSecured;
     private final Consumer<String> halt;
     private final boolean forced;
     private volatile boolean foundOpen;
-    private volatile long foundOpenAtMillis;
+    private volatile @Nullable ReadRules lastRead;
     private volatile boolean shut;
 
     /**
@@ -59,7 +57,6 @@ public final class OpenAccess implements AccessControl {
      */
     public OpenAccess(Ledger ledger, List<String> hostNames, boolean forced, Consumer<String> halt) {
         this.ledger = ledger;
-        this.rules = Suppliers.memoize(() -> RuleRows.read(ledger.rows()));
         this.gate = new OpenGate(hostNames);
         this.isSecured = () -> !forced && RuleRows.isSecured(ledger.rows());
         this.halt = halt;
@@ -121,21 +118,34 @@ public final class OpenAccess implements AccessControl {
         };
     }
 
-    /** A key from before authentication was turned off stays with the principal that had it decided. */
+    /** A key stays with the principal that had it decided. Another node may be given the secret at any time. */
     private Request byKeysOwner(Request request) {
         String text = request.operation() == Operation.LOOK_UP_KEY
                 ? request.name()
                 : request.caller().key();
         UUID key = text == null ? null : Keys.parse(text.strip());
-        if (key == null || Keys.mintedAtMillis(key) > foundOpenAtMillis + LONGEST_SWITCH.toMillis()) {
+        if (key == null) {
             return request;
         }
         Parallel.await(ledger.sync());
-        return KeySearch.everyone(Principal.ANONYMOUS, rules.get(), ledger).stream()
+        if (request.operation().mutates()) {
+            OpenedKeys.open(ledger, key);
+        }
+        return KeySearch.everyone(Principal.ANONYMOUS, rules(), ledger).stream()
                 .filter(principal -> KeySpace.isDecided(ledger, key, principal))
                 .findFirst()
                 .map(owner -> request.by(request.caller().as(owner)))
                 .orElse(request);
+    }
+
+    private Rules rules() {
+        String version = Arrays.toString(ledger.rows().get(RuleRows.VERSION));
+        ReadRules read = lastRead;
+        if (read == null || !read.version.equals(version)) {
+            read = new ReadRules(version, RuleRows.read(ledger.rows()));
+            lastRead = read;
+        }
+        return read.rules;
     }
 
     @Override
@@ -147,9 +157,6 @@ public final class OpenAccess implements AccessControl {
     @Override
     public CompletableFuture<Void> agreeWithCluster() {
         if (!isSecured.getAsBoolean()) {
-            if (!foundOpen) {
-                foundOpenAtMillis = Math.max(ledger.now(), System.currentTimeMillis());
-            }
             foundOpen = true;
             return completedFuture(null);
         }

@@ -10,12 +10,15 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
+import io.waybill.catalog.keys.AccessChangedException;
 import io.waybill.catalog.keys.Decider;
+import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Fingerprint;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.Keys;
+import io.waybill.protocol.Problem;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,8 @@ import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node without the secret, in a cluster whose other nodes have it. */
 class OpenAccessTest {
@@ -86,6 +91,49 @@ class OpenAccessTest {
         var _ = open(true).atOwner(catalog).apply(drop);
 
         assertThat(replayed).containsExactly(false, true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aKeyThatIsUnderWayAtAnOpenAndASecuredNodeLandsOnce(boolean openNodeBegins) {
+        secured.agreeWithCluster().join();
+        UUID key = Keys.mint(ledger.now(), new Random(1));
+        Caller anyone = new Caller("", "", key.toString(), key, null);
+        Request drop = new Request(Operation.DROP_TABLE, Namespace.of("db"), "t", Map.of(), new byte[0], anyone);
+        List<Boolean> landed = new ArrayList<>();
+        Function<Runnable, Reply> atOpen = meanwhile -> open(true)
+                .atOwner(request -> decide(request, meanwhile, landed))
+                .apply(drop);
+        Function<Runnable, Reply> atSecured =
+                meanwhile -> decide(drop.by(anyone.as(Principal.named("admin"))), meanwhile, landed);
+        Function<Runnable, Reply> first = openNodeBegins ? atOpen : atSecured;
+
+        var _ = first.apply(() -> {
+            var _ = (openNodeBegins ? atSecured : atOpen).apply(() -> {});
+        });
+
+        assertThat(first.apply(() -> {}).status()).as("its resend").isEqualTo(204);
+        assertThat(landed).containsOnlyOnce(true);
+    }
+
+    /** Decides a request on a node of its own, which does something else just before it proposes. */
+    private Reply decide(Request request, Runnable meanwhile, List<Boolean> landed) {
+        Decider decider = new Decider(ledger, 1, new Waits(Platform.system()));
+        try {
+            Decision decision = decider.decide(
+                    request.caller(),
+                    Fingerprint.of(request, null),
+                    null,
+                    ticket -> {
+                        meanwhile.run();
+                        return decider.transact(ticket, _ -> Outcome.done());
+                    },
+                    (_, refusal) -> fail(refusal));
+            landed.add(!decision.replayed());
+            return Reply.noContent();
+        } catch (AccessChangedException e) {
+            return Reply.error(Problem.TOKEN_REFUSED, e.toString());
+        }
     }
 
     private OpenAccess open(boolean forced) {
