@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Iceberg's library asserts nothing about a branch that it removes, so its plan may have missed a commit. */
 class DroppedBranchesTest extends OnOneTable {
@@ -110,16 +111,11 @@ class DroppedBranchesTest extends OnOneTable {
     }
 
     @Test
-    void aDropOfOneOfTwoNewBranchesLandsAfterADayAndItsTagKeepsTheFiles() {
-        table.updateProperties()
-                .set("waybill.expire.enabled", "true")
-                .set("history.expire.max-snapshot-age-ms", "1")
-                .commit();
+    void aDropOfOneOfTwoNewBranchesLandsAtOnceAndItsTagKeepsTheFiles() {
         long head = dropOneOfTwins();
         var files = Lake.live(table, "waybill-dropped-" + head);
 
-        catalog.owner.sweep(_ -> true);
-        table.refresh();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
 
         assertThat(table.refs()).doesNotContainKey("audit");
         assertThat(Lake.live(table, "waybill-dropped-" + head))
@@ -129,19 +125,18 @@ class DroppedBranchesTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(value = "The plain drop of that branch is the same request", withExceptions = AssertionError.class)
     void anExpiryKeepsANewBranchOfAnIdleTableThatWasWrittenMeanwhile() {
-        table.manageSnapshots()
-                .replaceBranch("main", "aged")
-                .removeBranch("aged")
-                .commit();
-        table.manageSnapshots()
-                .createBranch("new")
-                .setMaxRefAgeMs("new", Duration.ofHours(1).toMillis())
-                .commit();
-        Prepared expiry = expiry(0);
-        land(appendToBranch("new"));
+        expireANewBranchThatWasWrittenMeanwhile();
 
-        assertThat(commit(expiry).status()).isEqualTo(409);
+        assertThat(table.refs()).containsKey("new");
+    }
+
+    @Test
+    void anExpiryKeepsTheCommitThatANewBranchOfAnIdleTableGotMeanwhile() {
+        long missed = expireANewBranchThatWasWrittenMeanwhile();
+
+        assertThat(table.refs().values()).anyMatch(ref -> ref.snapshotId() == missed);
     }
 
     @Test
@@ -230,17 +225,30 @@ class DroppedBranchesTest extends OnOneTable {
         assertThat(Lake.live(table, "waybill-dropped-" + head)).hasSize(2);
     }
 
-    /** Returns the head of the branch that it has dropped, once the doubt was a day old. */
+    /** Returns the snapshot that the expiry missed. */
+    private long expireANewBranchThatWasWrittenMeanwhile() {
+        table.manageSnapshots()
+                .replaceBranch("main", "aged")
+                .removeBranch("aged")
+                .commit();
+        table.manageSnapshots()
+                .createBranch("new")
+                .setMaxRefAgeMs("new", Duration.ofHours(1).toMillis())
+                .commit();
+        Prepared expiry = expiry(0);
+        long missed = land(appendToBranch("new")).snapshot().snapshotId();
+        commit(expiry);
+        table.refresh();
+        return missed;
+    }
+
+    /** Returns the head of the branch that it has dropped, with one request. */
     private long dropOneOfTwins() {
         land(Prepared.append(table, Lake.file(table)));
         table.manageSnapshots().createBranch("audit").createBranch("twin").commit();
         table.newAppend().appendFile(Lake.file(table)).toBranch("audit").commit();
         long head = table.snapshot("audit").snapshotId();
-        Prepared drop = Prepared.of(
-                table, it -> it.manageSnapshots().removeBranch("audit").commit());
-        assertThat(commit(drop).status()).isEqualTo(409);
-        catalog.advance(Duration.ofHours(30));
-        land(drop);
+        land(Prepared.of(table, it -> it.manageSnapshots().removeBranch("audit").commit()));
         return head;
     }
 

@@ -73,7 +73,7 @@ class StalePlansTest extends OnOneTable {
     }
 
     @Test
-    void aRenameOntoItsTwinDiscardsNoCommit() {
+    void aRenameOntoItsTwinLeavesACommitThatItMissedUnderATag() {
         appendTo("audit");
         table.manageSnapshots()
                 .createBranch("checked", table.snapshot("audit").snapshotId())
@@ -87,9 +87,9 @@ class StalePlansTest extends OnOneTable {
         appendTo("audit");
         long missed = table.snapshot("audit").snapshotId();
 
-        assertThat(commit(rename).status()).isEqualTo(409);
+        land(rename);
 
-        assertThat(catalog.load(NAME.name()).ref("audit").snapshotId()).isEqualTo(missed);
+        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
     }
 
     @Test
@@ -279,7 +279,7 @@ class StalePlansTest extends OnOneTable {
 
     /** The same request comes from an expiry that missed the branch's first commit, and would lose it. */
     @Test
-    void anAuditBranchOfAnIdleTableCanBeDroppedAfterADay() {
+    void anAuditBranchOfAnIdleTableCanBeDroppedAtOnce() {
         ObjectNode old = Prepared.append(table, Lake.file(table)).request();
         snapshotIn(old)
                 .put(
@@ -292,14 +292,12 @@ class StalePlansTest extends OnOneTable {
                 .setMaxRefAgeMs("audit", Duration.ofHours(1).toMillis())
                 .commit();
         appendTo("audit");
-        Prepared drop = Prepared.of(
-                table, t -> t.manageSnapshots().removeBranch("audit").commit());
+        long head = table.snapshot("audit").snapshotId();
 
-        assertThat(commit(drop).status()).isEqualTo(409);
-        catalog.advance(Duration.ofHours(30));
-        land(drop);
+        table.manageSnapshots().removeBranch("audit").commit();
 
-        assertThat(catalog.load(NAME.name()).refs()).containsOnlyKeys("main");
+        assertThat(catalog.load(NAME.name()).refs())
+                .containsOnlyKeys("main", "waybill-dropped-" + head, "waybill-head");
     }
 
     @ParameterizedTest
@@ -336,9 +334,9 @@ class StalePlansTest extends OnOneTable {
         appendTo("checked");
         long missed = table.snapshot("audit").snapshotId();
 
-        assertThat(commit(rename).status()).isEqualTo(409);
+        land(rename);
 
-        assertThat(catalog.load(NAME.name()).ref("audit").snapshotId()).isEqualTo(missed);
+        assertThat(Lake.live(table, "waybill-dropped-" + missed)).hasSize(2);
     }
 
     @Test

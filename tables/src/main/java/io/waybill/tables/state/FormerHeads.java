@@ -44,8 +44,9 @@ public final class FormerHeads {
             boolean hadTwin = branchHeads.count(ref.snapshotId()) > 1;
             boolean wasAged = isAged(draft, earlier, ref, draft.timeMillis() + CLOCK_LEAD.toMillis());
             if (hadTwin || wasAged) {
-                // By this value, nodes of earlier releases refuse the removal too.
-                rows.putNote(key(draft, name).pack(), new byte[1]);
+                // The note's value says whether the ref was revived, which a later change must not undo.
+                boolean revived = wasRevived(draft, name) || (wasAged && !isOnMain(earlier, ref));
+                rows.putNote(key(draft, name).pack(), new byte[revived ? 1 : 0]);
                 if (ref.isBranch()) {
                     rows.put(lastingKey(draft, name), new byte[0]);
                 }
@@ -63,6 +64,20 @@ public final class FormerHeads {
      */
     public static boolean wasRemovable(Draft draft, String name) {
         return draft.lineage().rows().note(key(draft, name).pack()) != null;
+    }
+
+    /**
+     * Whether a ref has changed after it had reached its maximum age on commits of its own. A new branch of an idle table
+     * is aged too, but only because its age counts from main's snapshot.
+     */
+    public static boolean wasRevived(Draft draft, String name) {
+        byte[] note = draft.lineage().rows().note(key(draft, name).pack());
+        return note != null && note.length > 0;
+    }
+
+    private static boolean isOnMain(Lineage table, SnapshotRef ref) {
+        Lineage.Landed head = table.landed(ref.snapshotId());
+        return head != null && table.isAncestor(head, table.headOf(SnapshotRef.MAIN_BRANCH));
     }
 
     /** Like {@link #wasRemovable} for a branch, but however long ago. */

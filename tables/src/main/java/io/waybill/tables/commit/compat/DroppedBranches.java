@@ -24,9 +24,9 @@ import org.apache.iceberg.SnapshotRef;
  * commit can make the same request as a deliberate drop. This guard runs before a standard commit's updates, and judges
  * such a removal by the branch's {@linkplain FormerHeads last day}.
  *
- * <p>A removal that a stale plan would explain is refused, however often it comes. Two kinds land instead, and a tag keeps
- * the head: one whose plan would be over a day old, and a transaction that has already deleted the files of what it
- * expires, whose refusal would break the table.
+ * <p>A removal that a stale plan would explain is refused, however often it comes. Three kinds land instead, and a tag keeps
+ * the head: the plain drop of a newly forked branch, which is everyday work, one whose plan would be over a day old, and
+ * a transaction that has already deleted the files of what it expires, whose refusal would break the table.
  */
 public final class DroppedBranches {
     private static final String TAG_PREFIX = "waybill-dropped-";
@@ -106,7 +106,8 @@ public final class DroppedBranches {
         if (!mayBeRename && !mayBeExpiry && !mayBeLate) {
             return;
         }
-        if ((mayBeRename || mayBeExpiry) && !hasDeletedFiles()) {
+        boolean mayBePlainDrop = !FormerHeads.wasRevived(draft, name) && expired.isEmpty();
+        if ((mayBeRename || (mayBeExpiry && !mayBePlainDrop)) && !hasDeletedFiles()) {
             String remedy = mayBeRename
                     ? "drop the branch in a commit of its own"
                     : "tag that snapshot, drop the branch, and then drop the tag";
