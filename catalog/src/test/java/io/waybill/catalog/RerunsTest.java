@@ -48,6 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A run that comes again without its key is answered "done" while its branch has it, lands if it surely has not, and is refused in doubt. */
 class RerunsTest extends OnOneTable {
@@ -299,9 +300,9 @@ class RerunsTest extends OnOneTable {
 
         Prepared pick =
                 Prepared.of(fresh(), t -> t.manageSnapshots().cherrypick(staged).commit());
-        lands(commit(pick));
+        long published = lands(commit(pick));
 
-        assertCannotTell(run(engine, 7)); // No record of the source's files confirms the pick.
+        isDone(run(engine, 7), published);
         assertThat(Lake.live(fresh(), MAIN)).hasSize(3);
     }
 
@@ -488,7 +489,19 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "With equal summaries, the second looks like a rerun of the first",
+            withExceptions = AssertionError.class)
     void flinkCommitsWhoseFilesAreEncryptedAreNotTakenForEachOther() {
+        twoEncryptedCommitsOfOneCheckpointLand(_ -> Map.of());
+    }
+
+    @Test
+    void encryptedFlinkCommitsOfOtherSizesAreNotTakenForEachOther() {
+        twoEncryptedCommitsOfOneCheckpointLand(id -> Map.of("added-files-size", "" + id));
+    }
+
+    private void twoEncryptedCommitsOfOneCheckpointLand(LongFunction<Map<String, String>> amounts) {
         table.updateProperties().set("format-version", "3").commit();
         call(Operation.COMMIT_TABLE, """
                 {"requirements": [], "updates": [{"action": "add-encryption-key",
@@ -500,9 +513,10 @@ class RerunsTest extends OnOneTable {
                     {"requirements": [], "updates": [
                      {"action": "add-snapshot", "snapshot": {"snapshot-id": %d, "sequence-number": %1$d, "key-id": "k",
                       "timestamp-ms": %d, "first-row-id": %1$d, "added-rows": 1, "manifest-list": "%s",
-                      "summary": {"operation": "append", "added-data-files": "1", "added-files-size": "%1$d"}}},
+                      "summary": {"operation": "append", "added-data-files": "1"}}},
                      {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": %1$d}]}""".formatted(id, catalog.ledger.now(), catalog.touch()));
             Engine.FLINK.summary(7).forEach(snapshotIn(request).withObjectProperty("summary")::put);
+            amounts.apply(id).forEach(snapshotIn(request).withObjectProperty("summary")::put);
             snapshotIn(request).put("parent-snapshot-id", id == 1 ? -1 : 1);
             lands(call(Operation.COMMIT_TABLE, request));
         }

@@ -7,8 +7,11 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.state.Ancestry.Answer;
 import io.waybill.tables.state.Ancestry.Place;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +87,20 @@ public final class Runs {
     /** Whether any run of the same writer or query is known. */
     public boolean knowsSeriesOf(Run run) {
         return !highest(run).isEmpty();
+    }
+
+    /** The same run under each principal that has a series of its name. It reads the names of all the table's series. */
+    public List<Run> namesakesOf(Run run) {
+        Set<Run> namesakes = new LinkedHashSet<>();
+        int start = RowKind.HIGHEST_RUN.of(table.tableId()).pack().length;
+        rows.forEachKeyEverPut(
+                RowKind.HIGHEST_RUN.of(table.tableId()).tag(run.kind().ordinal()), key -> {
+                    Run series = Run.readSeries(new Unpacker(ByteBuffer.wrap(key, start, key.length - start)));
+                    if (series.name().equals(run.name()) && !series.principal().isEmpty()) {
+                        namesakes.add(run.of(series.principal()));
+                    }
+                });
+        return List.copyOf(namesakes);
     }
 
     /** Whether a later run of the same writer or query may have landed, on any branch or none. */

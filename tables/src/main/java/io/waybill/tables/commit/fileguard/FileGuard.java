@@ -217,6 +217,11 @@ public final class FileGuard {
         return !read(table, FileId.of(file)).isEmpty();
     }
 
+    public static boolean isNotedAsAddedBy(Lineage table, String file, long snapshotId) {
+        return read(table, FileId.of(file)).stream()
+                .anyMatch(it -> it.snapshotId == snapshotId && it.fate == Fate.ADDED);
+    }
+
     /** Refuses files that any snapshot has lately had, since another branch or an older version may need them. */
     public static void requireUnseen(Lineage table, List<String> files, Refusal otherwise) {
         for (String file : files) {

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.iceberg.SnapshotSummary;
 
 /** What a snapshot's files show of its summary's claim to be a cherry-pick. A true one adds just what its source did. */
 enum PickClaim {
@@ -42,6 +43,9 @@ enum PickClaim {
             return CONFIRMED;
         }
         SnapshotInfo source = before.snapshot(sourceId);
+        if (!recorded.areRecorded() && source != null && areNotedAsAllOf(source, Set.copyOf(files), before)) {
+            return CONFIRMED;
+        }
         boolean isNoted = recorded.areRecorded()
                 && !recorded.added(List.of())
                 && source != null
@@ -49,5 +53,13 @@ enum PickClaim {
         return isNoted && !files.isEmpty() && files.stream().noneMatch(file -> FileGuard.isNoted(before, file))
                 ? REFUTED
                 : DOUBTFUL;
+    }
+
+    /** An earlier release's snapshot has no hash. If it is a pick itself, nothing has checked its own claim. */
+    private static boolean areNotedAsAllOf(SnapshotInfo source, Set<String> files, Lineage table) {
+        return Repeats.sourceIdIn(source.summary()) == null
+                && String.valueOf(files.size()).equals(source.summary().get(SnapshotSummary.ADDED_FILES_PROP))
+                && !source.summary().containsKey(SnapshotSummary.ADDED_DELETE_FILES_PROP)
+                && files.stream().allMatch(file -> FileGuard.isNotedAsAddedBy(table, file, source.id()));
     }
 }

@@ -369,7 +369,8 @@ public final class Repeats {
         return Stream.concat(Stream.ofNullable(addition.branch()), moves.destinationsOf(addition).stream())
                 .filter(branch -> moves.startOf(branch) != null || !branch.equals(addition.branch()))
                 .map(table::headOf)
-                .filter(head -> receiptOf(table, addition, head) != null)
+                .filter(head -> receiptOf(table, addition, head) != null
+                        || named(addition).anyMatch(new RunRule(table, head)::hasNamesakeOf))
                 .findFirst()
                 .orElse(null);
     }
@@ -391,7 +392,7 @@ public final class Repeats {
 
     /**
      * Whether a snapshot removes only what a rerun would: the files that the first run removed, or, in an overwrite, those
-     * that it added. Nothing shows which rows a new delete file removes.
+     * that some of its steps added. Nothing shows which rows a new delete file removes.
      */
     private boolean removesNothingNew(Addition addition, RunFiles first) {
         Addition.Files files = addition.files().get();
@@ -403,7 +404,7 @@ public final class Repeats {
             return !addition.summary().containsKey(SnapshotSummary.DELETED_FILES_PROP);
         }
         return first.removed(files.removed())
-                || (first.added(files.removed())
+                || (first.addedInSteps(files.removed())
                         && additions.stream()
                                 .anyMatch(it -> !it.files().get().added().isEmpty()));
     }
@@ -439,6 +440,13 @@ public final class Repeats {
                         && !removesNothingNew(addition, new RunFiles(first.extras()))) {
                     throw Refusal.cannotTell(run.describe()
                             + " has landed, but may have been another change: this one removes other rows"
+                            + RunRule.REMEDY);
+                }
+                if (run.kind() == Run.Kind.WRITER
+                        && WriterSteps.needNoRecord(addition.summary())
+                        && new RunFiles(first.extras()).isOfAnotherKindThan(addition, additions)) {
+                    throw Refusal.cannotTell(run.describe()
+                            + " has landed, but may have been another change: only one of the two appends"
                             + RunRule.REMEDY);
                 }
                 // What a rollback left of a run that spans two branches may be only this snapshot's forerunner.

@@ -3,6 +3,7 @@ package io.waybill.tables.commit.runs;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.Run;
@@ -11,6 +12,7 @@ import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  *
  * <p>A writer's run is looked up under its principal and under nobody's name, since a record that was made on an open
- * cluster or from another catalog's metadata may be anyone's.
+ * cluster or from another catalog's metadata may be anyone's. Under {@code auth.off} an anonymous run may be any
+ * principal's, so it lands only if it is new to all of them.
  */
 final class RunRule {
     private static final String FLINK_CHECKPOINT = "flink.max-committed-checkpoint-id";
@@ -50,6 +53,11 @@ final class RunRule {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** Whether the branch has the run under a name that may be its sender's. */
+    boolean hasNamesakeOf(Run run) {
+        return possibleNamesOf(run).anyMatch(name -> runs.receiptOf(name, headId) != null);
     }
 
     /** Refuses a run that has this receipt, if its last snapshot may have been cherry-picked without the others. */
@@ -104,11 +112,11 @@ final class RunRule {
 
     /** Refuses a run that is not done, unless it may land. */
     void requireNew(Run run, Map<String, String> summary) {
-        requireLacking(run);
-        if (namesOf(run).stream().anyMatch(runs::hasRecordOf)) {
+        possibleNamesOf(run).forEach(this::requireLacking);
+        if (possibleNamesOf(run).anyMatch(runs::hasRecordOf)) {
             return;
         }
-        if (namesOf(run).stream().anyMatch(name -> runs.isOvertaken(name, headId))) {
+        if (possibleNamesOf(run).anyMatch(name -> runs.isOvertaken(name, headId))) {
             throw Refusal.cannotTell(run.describe() + " has no record, and the branch has a later one" + REMEDY);
         }
         Long checkpoint = run.kind() == Run.Kind.FLINK ? checkpointIn(summary) : null;
@@ -120,14 +128,14 @@ final class RunRule {
 
     /** Refuses a run that would replace the branch, which may have any later one. That may be what discarded the run. */
     void requireLatest(Run run) {
-        if (namesOf(run).stream().anyMatch(runs::hasSuccessor)) {
+        if (possibleNamesOf(run).anyMatch(runs::hasSuccessor)) {
             throw Refusal.cannotTell(run.describe() + " would replace a table that has had a later one" + REMEDY);
         }
     }
 
     /** Refuses a writer's run if the branch may have its first snapshots, whose rows it would write again. */
     void requireNoPart(Run run) {
-        if (run.kind() == Run.Kind.WRITER && !namesOf(run).stream().allMatch(this::surelyLacksParts)) {
+        if (run.kind() == Run.Kind.WRITER && !possibleNamesOf(run).allMatch(this::surelyLacksParts)) {
             throw Refusal.cannotTell(run.describe() + " may be partly on the branch" + REMEDY);
         }
     }
@@ -200,6 +208,14 @@ final class RunRule {
 
     private boolean surelyLacks(Run run) {
         return namesOf(run).stream().allMatch(name -> runs.surelyLacks(name, headId));
+    }
+
+    /** The names under which the sender may have made a run before. */
+    private Stream<Run> possibleNamesOf(Run run) {
+        boolean mayBeAnyones = run.kind() == Run.Kind.WRITER
+                && run.principal().isEmpty()
+                && table.rows().get(CheckedProperties.securedKey()) != null;
+        return Stream.concat(namesOf(run).stream(), mayBeAnyones ? runs.namesakesOf(run).stream() : Stream.empty());
     }
 
     private static List<Run> namesOf(Run run) {

@@ -30,6 +30,10 @@ final class WriterSteps {
         return !stepsIn(summary).isEmpty();
     }
 
+    static boolean needNoRecord(Map<String, String> summary) {
+        return !areIn(summary) || stepsIn(summary).equals(ONE_APPEND);
+    }
+
     /** A cherry-pick completes its source's run too, and does not copy that summary. */
     static Origin addedTo(Origin origin, Map<String, String> summary, Lineage table) {
         Stream<Long> hashes = Stream.iterate(summary, Objects::nonNull, pick -> sourceOf(pick, table))
@@ -47,10 +51,9 @@ final class WriterSteps {
     }
 
     private static Stream<Long> hashesIn(Map<String, String> summary) {
-        List<String> steps = stepsIn(summary);
-        return steps.isEmpty() || steps.equals(ONE_APPEND)
+        return needNoRecord(summary)
                 ? Stream.empty()
-                : Stream.concat(Stream.of(""), steps.stream()).map(step -> hash(summary, step));
+                : Stream.concat(Stream.of(""), stepsIn(summary).stream()).map(step -> hash(summary, step));
     }
 
     /** Whether the run's first landing had every step that its repeat states. */

@@ -1,0 +1,10 @@
+# A delete under an append's number is told "done"
+
+- **Found by** the tester `v2-reruns`, a model, at 58e5e88c.
+- **Showed:** with stock PyIceberg, three changes got success and were dropped: a copy-on-write delete of a row that the landed append added, an append under a delete's number, and an overwrite that matches no rows under another overwrite's number.
+- **Cause:** `Repeats` compared only removals, and no operations.
+- **Fix:** `RunFiles` records whether any of a run's snapshots is an append. A repeat that differs in that gets "cannot tell", unless it changes no file.
+- **Rejected:** recording whether the run added files, since a copy-on-write delete adds some too.
+- **Cost:** 8 bytes for each retained snapshot of a run. A stock MERGE that only inserted gets 422 if its rerun updates those rows. A run from an earlier release is not compared.
+- **Left:** the third case. It is a bare append after a run that removed and appended. So is the honest rerun of a delete and an append, which finds nothing left to delete. Refusing both would fail a correct job to protect one that uses a number twice.
+- **Test:** `StockRerunsTest`: `aDeleteIsNoRerunOfAnAppend` and `anAppendIsNoRerunOfADelete`. `anOverwriteThatMatchesNoRowsIsNoRerunOfAnother` is expected to fail, beside `aDeleteAndAnAppendAreDoneThoughNothingIsLeftToDelete`.
