@@ -6,6 +6,7 @@ that no other table has files there. [The bug](bugs/BR35-overlapping-tables.md).
 ## The rule
 
 No change may put a directory of one live table inside the location of another. `Overlaps` checks it for a create, a staged create, a register, a move, a new write path and an undrop.
+The same holds for [a view's metadata file](bugs/table-around-a-view.md).
 
 | Question | Answer | Why |
 | --- | --- | --- |

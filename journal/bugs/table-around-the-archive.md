@@ -5,5 +5,4 @@
 - **Cause:** `Overlaps` compares only tables with tables.
 - **Fix:** no table may get a location in or around the `_waybill/` of a warehouse or of the archive. One that is there already takes commits as before.
 - **Test:** `OverlappingLocationsTest.noTableHoldsTheMarksOrTheArchive`. The tester's case holds.
-- **Still open,** for lack of time: views. They would need entries in the index of directories, existing ones included. The view's definition is in the ledger, so only the file is lost, and a replace writes a new one.
-  `OverlappingLocationsTest.noTableHoldsAView` is expected to fail.
+- **Views** have [a fix of their own](table-around-a-view.md).

@@ -17,7 +17,6 @@ import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An engine's orphan-file clean-up deletes all under a table's location that the table does not name. */
 class OverlappingLocationsTest {
@@ -172,7 +171,6 @@ class OverlappingLocationsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The index of directories has no views", withExceptions = AssertionError.class)
     void noTableHoldsAView() {
         checkState(catalog.createView("v").status() == 200);
 

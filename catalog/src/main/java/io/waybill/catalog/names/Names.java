@@ -60,6 +60,17 @@ public final class Names {
         });
     }
 
+    /** Visits the name and row of each view in the catalog. */
+    public static void forEachView(Rows rows, BiConsumer<TableIdentifier, byte[]> visitor) {
+        Packer all = new Packer().tag('n');
+        rows.scan(all.pack(), all.packEnd(), (key, row) -> {
+            if (kindOf(row) == Kind.VIEW) {
+                visitor.accept(ofKey(key).orElseThrow(), row);
+            }
+            return true;
+        });
+    }
+
     public static byte[] tableRow(long tableId) {
         return new Packer().tag(Kind.TABLE.ordinal()).number(tableId).pack();
     }

@@ -25,7 +25,7 @@ import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one transaction from putting a table's directory inside another live table's location, where an engine's orphan-file
+ * Keeps one transaction from putting a table's directory or a view's file inside another live table's location, where an engine's orphan-file
  * clean-up of that table would delete its files. Tables may share a write path, which no such clean-up lists by default.
  */
 public final class Overlaps {
@@ -91,17 +91,49 @@ public final class Overlaps {
         place(
                 namespace,
                 new Extent(tableId, after, List.of()),
+                before,
                 other -> before != null && overlaps(new Extent(tableId, before, List.of()), other));
     }
 
-    private void place(Namespace namespace, Extent table, LongPredicate overlappedBefore) {
-        if (!overlapping(table, overlappedBefore, 1).isEmpty() && !isAllowed(namespace, table.placement)) {
+    private void place(Namespace namespace, Extent table, @Nullable Placement before, LongPredicate overlappedBefore) {
+        if (!overlapping(table, overlappedBefore, 1).isEmpty() && !isAllowed(namespace, table.placement.properties())) {
             throw Refusal.badRequest(
                     ("%s would overlap another table's directories, so an orphan-file clean-up of one table would delete the other's files."
                                     + " Give each table a directory of its own, or have an admin of the catalog set %s=true")
                             .formatted(String.join(" or ", table.directories()), ALLOWED));
         }
+        String location = Homes.canonical(table.placement.location());
+        if (ViewDirectory.anyInside(transaction, location, view -> before == null || !holds(before, view))) {
+            requireViewAllowed(namespace, table.placement.properties(), location);
+        }
         placed.put(table.tableId, table.placement);
+    }
+
+    /**
+     * Enters where a view has its file, or refuses that if it is in the location of a table which did not hold the view before.
+     *
+     * @param before null for a new view
+     */
+    public void placeView(@Nullable ViewDirectory before, ViewDirectory after, Map<String, String> properties) {
+        for (long tableId : around(after.directory())) {
+            Placement table = Definition.placement(transaction.uncheckedRows(), tableId);
+            if (table != null && holds(table, after) && (before == null || !holds(table, before)) && isLive(tableId)) {
+                requireViewAllowed(after.view().namespace(), properties, after.directory());
+            }
+        }
+        if (before != null) {
+            transaction.delete(before.key());
+        }
+        transaction.edit(List.of(after.entry()));
+    }
+
+    private void requireViewAllowed(Namespace namespace, Map<String, String> properties, String directory) {
+        if (!isAllowed(namespace, properties)) {
+            throw Refusal.badRequest(
+                    ("%s would put a view inside a table's location, so an orphan-file clean-up of the table would delete the view's file."
+                                    + " Give each a directory of its own, or have an admin of the catalog allow the overlap with %s=true")
+                            .formatted(directory, ALLOWED));
+        }
     }
 
     /**
@@ -127,7 +159,7 @@ public final class Overlaps {
                 known.addAll(new Unpacker(noted).untilEnd(Unpacker::number));
             }
         }
-        place(namespace, Extent.of(tableId, table, former.stream()), known::contains);
+        place(namespace, Extent.of(tableId, table, former.stream()), null, known::contains);
     }
 
     static void noteAtDrop(Transaction transaction, long tableId) {
@@ -169,15 +201,20 @@ public final class Overlaps {
                     return found.size() < limit;
                 });
         Set<Long> around = new HashSet<>(placed.keySet());
-        for (String directory : table.directories()) {
-            Set<Long> live = new HashSet<>();
-            Footprint.searchAround(transaction.uncheckedRows(), directory, transaction::require, other -> {
-                around.add(other);
-                return !isLive(other) || !live.add(other) || live.size() < ENOUGH_NEIGHBOURS;
-            });
-        }
+        table.directories().forEach(directory -> around.addAll(around(directory)));
         around.forEach(meet::accept);
         return List.copyOf(found);
+    }
+
+    /** The nearest tables that are entered under a directory or one around it. */
+    private Set<Long> around(String directory) {
+        Set<Long> tables = new HashSet<>();
+        Set<Long> live = new HashSet<>();
+        Footprint.searchAround(transaction.uncheckedRows(), directory, transaction::require, other -> {
+            tables.add(other);
+            return !isLive(other) || !live.add(other) || live.size() < ENOUGH_NEIGHBOURS;
+        });
+        return tables;
     }
 
     /** A registered copy is the same table. */
@@ -193,6 +230,10 @@ public final class Overlaps {
                         || holdsAny(table.placement, Footprint.directories(transaction.uncheckedRows(), otherId)));
     }
 
+    private static boolean holds(Placement table, ViewDirectory view) {
+        return holdsAny(table, List.of(view.directory()));
+    }
+
     private static boolean holdsAny(Placement table, List<String> directories) {
         String location = Homes.canonical(table.location());
         return directories.stream().anyMatch(it -> TableDirectories.covers(location, Homes.canonical(it)));
@@ -202,8 +243,8 @@ public final class Overlaps {
         return !replaced.contains(tableId) && !Dropped.isDropped(transaction, tableId);
     }
 
-    private boolean isAllowed(Namespace namespace, Placement table) {
-        String own = table.properties().get(ALLOWED);
+    private boolean isAllowed(Namespace namespace, Map<String, String> properties) {
+        String own = properties.get(ALLOWED);
         return byAdmin
                 && Boolean.parseBoolean(
                         own != null

@@ -12,6 +12,7 @@ import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.catalog.owner.Pipeline;
+import io.waybill.catalog.views.Views;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -81,6 +82,7 @@ public final class Janitor {
     private final PacedStorage storage;
     private final CollectionReport report;
     private volatile long nextGarbageMillis;
+    private volatile boolean hasEnteredViews;
 
     public Janitor(
             Ledger ledger,
@@ -133,7 +135,10 @@ public final class Janitor {
             return;
         }
         switch (chore) {
-            case UPKEEP -> tendTables(owns);
+            case UPKEEP -> {
+                attempt(this::enterViews);
+                tendTables(owns);
+            }
             case DROPS -> attempt(() -> eraseDropped(owns));
             case GARBAGE -> attempt(() -> collectGarbage(owns));
             case CHECKS -> checkTables(owns);
@@ -165,6 +170,14 @@ public final class Janitor {
                 }
             }
         });
+    }
+
+    /** Once at each start, so that the last node of a rolling upgrade finds all that the earlier release has written. */
+    private void enterViews() {
+        if (!hasEnteredViews) {
+            Views.enterDirectories(ledger);
+            hasEnteredViews = true;
+        }
     }
 
     private void tendTables(Predicate<TableIdentifier> owns) {

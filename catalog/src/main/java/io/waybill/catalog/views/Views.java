@@ -1,9 +1,11 @@
 package io.waybill.catalog.views;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -15,6 +17,10 @@ import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.LeftGrants;
 import io.waybill.catalog.names.Names;
+import io.waybill.catalog.names.Overlaps;
+import io.waybill.catalog.names.ViewDirectory;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -30,7 +36,9 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.CheckedProperties;
 import io.waybill.tables.state.MetadataFiles;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -47,9 +55,12 @@ import org.apache.iceberg.view.ImmutableViewVersion;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
 import org.apache.iceberg.view.ViewProperties;
+import org.jspecify.annotations.Nullable;
 
 /** The operations on views. */
 public final class Views {
+    private static final int VIEWS_PER_COMMAND = 100;
+
     private final Ledger ledger;
     private final Warehouse warehouse;
     private final RandomGenerator random;
@@ -91,6 +102,7 @@ public final class Views {
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);
         new LeftGrants(transaction, name).admit(view.uuid());
+        place(transaction, request, null, ViewDirectory.ofFile(name, file), view);
         Creator.ofView(uuid).record(transaction, request.caller());
         transaction.announce(Event.of(Event.Kind.CREATE_VIEW, name, null));
         return written(view, file, row);
@@ -113,6 +125,12 @@ public final class Views {
         String file =
                 newFile(transaction, request.table(), view, request, new Territory(base.location(), base.properties()));
         byte[] row = ViewRows.of(view, file);
+        place(
+                transaction,
+                request,
+                directoryOf(request.table(), base),
+                ViewDirectory.ofFile(request.table(), file),
+                view);
         transaction.put(key, row);
         transaction.announce(Event.of(Event.Kind.UPDATE_VIEW, request.table(), null));
         return written(view, file, row);
@@ -142,6 +160,7 @@ public final class Views {
         byte[] row = ViewRows.unchecked(view, file);
         Names.take(transaction, name, row);
         new LeftGrants(transaction, name).admit(view.uuid());
+        place(transaction, request, null, ViewDirectory.ofFile(name, file), view);
         transaction.announce(Event.of(Event.Kind.REGISTER_VIEW, name, null));
         return new Outcome.Done(ViewRows.reply(row, ledger.rows()));
     }
@@ -151,10 +170,13 @@ public final class Views {
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
         byte[] row = ViewRows.require(transaction.get(Names.key(from)), from);
-        String uuid = ViewRows.metadata(row, transaction.uncheckedRows()).uuid();
+        ViewMetadata view = ViewRows.metadata(row, transaction.uncheckedRows());
+        String uuid = view.uuid();
         Creator.ofView(uuid).requireIfDemanded(transaction, from, caller);
         Names.move(transaction, from, to, row);
         if (!from.equals(to)) {
+            transaction.delete(directoryOf(from, view).key());
+            transaction.edit(List.of(directoryOf(to, view).entry()));
             LeftGrants.rename(transaction, from, to, uuid, caller);
             transaction.announce(Event.ofRename(Event.Kind.RENAME_VIEW, from, to, null));
         }
@@ -174,8 +196,38 @@ public final class Views {
         }
         new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.delete(Names.key(name));
+        transaction.delete(directoryOf(name, view).key());
         transaction.announce(Event.of(Event.Kind.DROP_VIEW, name, null));
         return Outcome.done();
+    }
+
+    /** Gives a {@link ViewDirectory} to each view that an earlier release has written. */
+    public static void enterDirectories(Ledger ledger) {
+        Rows rows = ledger.rows();
+        List<Edit> entries = new ArrayList<>();
+        Names.forEachView(rows, (name, row) -> {
+            ViewDirectory directory = directoryOf(name, ViewRows.metadata(row, rows));
+            if (rows.get(directory.key()) == null) {
+                entries.add(directory.entry());
+            }
+        });
+        for (List<Edit> some : Lists.partition(entries, VIEWS_PER_COMMAND)) {
+            Parallel.await(ledger.propose(new Command(null, List.of(), some)));
+        }
+    }
+
+    private void place(
+            Transaction transaction,
+            Request request,
+            @Nullable ViewDirectory before,
+            ViewDirectory after,
+            ViewMetadata view) {
+        Footprints.complete(ledger);
+        new Overlaps(transaction, !request.caller().confined()).placeView(before, after, view.properties());
+    }
+
+    private static ViewDirectory directoryOf(TableIdentifier name, ViewMetadata stored) {
+        return ViewDirectory.ofFile(name, requireNonNull(stored.metadataFileLocation()));
     }
 
     /** The row with a dropped view's last version, so that a second import does not bring an earlier one back. */
