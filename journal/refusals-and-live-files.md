@@ -41,6 +41,8 @@ A 409 cannot follow the same rule, since Iceberg's library retries on nothing el
 I planned a 422 for the second row at first. The third row changed my mind: it has the same risk and cannot be refused, so refusing the second
 would cost legal work without making a 409 safe for files that the sender did not write.
 
+[BR41](bugs/BR41-refusal-invites-a-harmful-clean-up.md) reversed the last two rows, since a cherry-pick can be told by its summary.
+
 ## "Done"
 
 The guard now says `AlreadyCommittedException` only if the commit is one snapshot in one table, has no other update, removes nothing, and

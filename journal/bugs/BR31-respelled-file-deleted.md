@@ -10,5 +10,7 @@
 - **Test:** `SecondNamesTest`, with a seeded case, and `ExpiredFilesTest.aFileStaysThatIsLiveUnderAnotherName`. Both failed without the fix.
 - **Cost:** each commit looks up one row, and one for each directory. A table whose writers mix spellings in one area has its history read once by each
   owner, while commits to that area wait. Neither was timed. There is a new kind of row, which earlier releases ignore.
-- **Left:** a stock expiry still deletes a file that has two names already (an expected failure). The catalog does not know of an unusual name
+- **A file that has two names already** was still deleted by a stock expiry. Both of the library's clean-ups compare text, so `ExpiryCleanUp` answers 400
+  (`aStockExpirySparesAFileThatCameWithTwoNames`). That reads the refs' manifests at each stock expiry that frees files without notes.
+- **Left:** an expiry in a transaction, or past the limits of that search. The catalog does not know of an unusual name
   that an earlier release admitted, or that lies in a history too long to read at its register, so the usual name can still join it.

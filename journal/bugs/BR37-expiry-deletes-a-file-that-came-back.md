@@ -17,11 +17,13 @@ So a data file is cleared without a search if its note, which lasts a day, ends 
 
 **Tests.** `ReaddedFilesTest`. Its plain cases in three formats and its registered table failed without the fix. Both scripts hold, and the file is taken back in both.
 
+**A file that came back between an expiry's commit and its deletions** was lost too. The commit now notes the data files that it frees, and they get 422 for an hour (`DoomedFiles`).
+`aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack` failed before. That costs a note for each file, up to 100,000, and the wait applies even if the engine skips its clean-up. A slower or larger expiry is not covered.
+
 **Still open.**
 
 - An expiry in a transaction deletes before the catalog hears of it (`anExpiryInATransactionKeepsIt`).
-- An expiry that the catalog's own overtakes has no snapshot left to keep back, as for vectors (BR38).
-- A file that comes back between an expiry's commit and its deletions is lost (`aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack`).
+- An expiry that overlaps another can still take such a file, as for vectors ([BR38](BR38-overtaken-expiry.md)).
 - By reading: a delete file that came back and was removed again is missed if only snapshots between the oldest and the head have it.
 
 **Cost.** A stock expiry's commit reads manifests on every format. That was not measured. Where a snapshot is kept back, the table gets the tag `waybill-head`,

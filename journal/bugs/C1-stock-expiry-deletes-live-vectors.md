@@ -10,7 +10,7 @@
 - **Cost:** such an expiry returns normally and leaves one snapshot, and the schemas and specs that it would have removed. Spark's procedure, which is safe, sends the same request.
   The catalog reads the delete manifests of up to 33 snapshots first.
 - **Left:** the library cleans up after every snapshot that went between its two loads, whoever removed it. So the file can still go if the catalog's expiry or
-  Waybill's client overlaps it (`anExpiryThatTheCatalogsOvertakesSparesLiveVectors`), or if a second expiry starts and lands between its commit and its next load.
+  Waybill's client overlaps it ([BR38](BR38-overtaken-expiry.md) narrows that), or if a second expiry starts and lands between its commit and its next load.
   Having the catalog's expiry keep a snapshot too would stop it from deleting its manifests, which it does only while nothing older stays.
   An expiry in a transaction deletes before it sends anything. Releases before 1.10 choose by the number of refs, so they [get a tag](C1-old-expiry-meets-a-gap.md) and no gap.
 - **Rejected:**

@@ -1,7 +1,7 @@
 # A request that removes a live file and adds it again gets 409
 
-- **Found by** the tester `t4-core`, a model. No answer both lets a stock client retry and forbids its clean-up, so [the 409 is now the rule](../refusals-and-live-files.md).
-- **Test:** `CleanUpStatusTest.aLosingRequestThatRemovesAFileAndAddsItAgainGetsTheConflictThatItsRetryNeeds`. `RerunsTest.aTransactionThatDeletesAFileAndAddsItAgainMayLoseARace` needs the 409.
+- **Found by** the tester `t4-core`, a model. No answer both lets a stock client retry and forbids its clean-up, so it [gets 422](BR41-refusal-invites-a-harmful-clean-up.md), the first way out below.
+- **Test:** `CleanUpStatusTest.aFileThatALosingRequestRemovesAndAddsAgain`.
 
 The fixer, a model too, read Iceberg 1.10.1:
 
@@ -11,7 +11,7 @@ The fixer, a model too, read Iceberg 1.10.1:
 | `SnapshotProducer.commit`, `BaseTransaction.commitSimpleTransaction` | Retry only on that exception. Unlike a replacement's, the retry is rebuilt on the new head, and can land |
 | `CommitFailedException` | Is a `CleanableFailure`, which is the caller's leave to delete its files. So it is in 1.5.2 and 1.12.0 |
 
-| Way out | Why not |
+| Way out | Its fault |
 | --- | --- |
 | 422 at every loss | The change would fail at its first race |
 | 422 only at the last try, counted against `commit.retry.num-retries` | Any 409 can be the last answer. The rebuild may throw a `ValidationException`, which is cleanable too, or the total time may run out, and the catalog hears of neither |

@@ -10,4 +10,4 @@
 | Not fixed | Why |
 | --- | --- |
 | Further tags, and snapshots without a ref | A 422 for every table with more tags would be safe for files. But Waybill's Java client asks about a run with a bad append, and would take its run for landed |
-| A request that removes a live file and adds it again, or replaces the table with it, gets 409 when it loses a race | Iceberg's library tries again only at a 409, and cleans up only after its last try, which looks like any other. `RerunsTest.aTransactionThatDeletesAFileAndAddsItAgainMayLoseARace` needs that 409. The changelog had claimed too much. Later: [the replacement is fixed](G2-losing-replacement-with-a-live-file.md), and [the rest cannot be](G2-losing-request-removes-and-adds-a-file.md) |
+| A request that removes a live file and adds it again, or replaces the table with it, gets 409 when it loses a race | Iceberg's library tries again only at a 409, and cleans up only after its last try, which looks like any other. The changelog had claimed too much. Later: [the replacement is fixed](G2-losing-replacement-with-a-live-file.md), and [so is the rest](G2-losing-request-removes-and-adds-a-file.md) |

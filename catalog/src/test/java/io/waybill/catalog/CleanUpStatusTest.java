@@ -344,9 +344,11 @@ class CleanUpStatusTest extends OnOneTable {
 
         assertThat(send(Fault.MALFORMED_FIELD, Operation.APPEND, appendOf(live)))
                 .isEqualTo(422);
-        assertThat(onTheEmptyTable(live))
-                .as("a conflict, after which main may take it")
-                .isEqualTo(409);
+        assertThat(onTheEmptyTable(live)).isEqualTo(422);
+        assertThat(onTheEmptyTable(file(table))).isEqualTo(409);
+        assertThat(call(Operation.APPEND, appendOf(live)).status())
+                .as("main may still take it")
+                .isEqualTo(200);
     }
 
     @Test
@@ -389,16 +391,47 @@ class CleanUpStatusTest extends OnOneTable {
         land(Prepared.of(table, draft -> draft.newDelete().deleteFile(live).commit()));
     }
 
-    /** Iceberg's library tries again only after a 409, and its clean-up deletes no data file. */
     @Test
-    void aLosingRequestThatRemovesAFileAndAddsItAgainGetsTheConflictThatItsRetryNeeds() {
+    void aFileThatALosingRequestRemovesAndAddsAgain() {
         land(Prepared.append(table, live));
         Prepared loser = Prepared.of(
                         table, draft -> draft.newDelete().deleteFile(live).commit())
                 .then(draft -> draft.newAppend().appendFile(live).commit());
         land(Prepared.append(table, file(table)));
 
-        assertThat(commit(loser).status()).isEqualTo(409);
+        assertCannotTell(commit(loser), live.location());
+    }
+
+    @Test
+    void aStagedFileGetsAConflictOnlyInItsCherryPick() {
+        land(Prepared.append(table, file(table)));
+        long staged = land(Prepared.of(
+                        table,
+                        draft -> draft.newAppend().appendFile(live).stageOnly().commit()))
+                .current()
+                .snapshots()
+                .getLast()
+                .snapshotId();
+        land(Prepared.append(table, file(table)));
+        Prepared pick = Prepared.of(
+                table, draft -> draft.manageSnapshots().cherrypick(staged).commit());
+        land(Prepared.append(table, file(table)));
+
+        assertThat(onTheEmptyTable(live)).isEqualTo(422);
+        assertThat(call(Operation.COMMIT_TABLE, pick.request(), catalog.newKey(), false)
+                        .status())
+                .isEqualTo(409);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A conflict is compared with the last day's commits and with branches",
+            withExceptions = AssertionError.class)
+    void aFileThatOnlyATagHasHadForOverADayInAConflict() {
+        tagAndDelete(0);
+        catalog.advance(Duration.ofHours(26));
+
+        assertThat(onTheEmptyTable(live)).isEqualTo(422);
     }
 
     @Test

@@ -109,7 +109,7 @@ class FileGuardLimitsTest extends OnOneTable {
     }
 
     @Test
-    void aFileThatASearchHasClearedGetsItsConflict() {
+    void aFileThatWasRolledBackIsKeptInAConflictAndMayComeBack() {
         stageOldFile();
         catalog.advance(Duration.ofHours(26));
         long before = table.currentSnapshot().snapshotId();
@@ -119,7 +119,7 @@ class FileGuardLimitsTest extends OnOneTable {
                 .get("snapshot-id")
                 .asLong();
 
-        assertThat(appendOldOn(before)).isEqualTo(409);
+        assertThat(appendOldOn(before)).isEqualTo(422);
         assertThat(appendOldOn(last)).isEqualTo(200);
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.Transaction;
+import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,9 +171,24 @@ class ReaddedFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The catalog does not know what a client will delete",
-            withExceptions = AssertionError.class)
+    void aFileThatAnExpiryHasLeftMayComeBackAfterAnHour() {
+        addAndDeleteBoth();
+        append();
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .deleteWith(_ -> {})
+                .commit();
+        catalog.failOver();
+
+        assertThat(TestCatalog.text(call(Operation.APPEND, appendOf(readded)))).contains("may be deleting");
+        assertThat(TestCatalog.text(commit(Prepared.append(table, readded)))).contains("may be deleting");
+        assertThat(call(Operation.APPEND, appendOf(file(table))).status()).isEqualTo(200);
+
+        catalog.advance(Duration.ofMinutes(61));
+        assertThat(call(Operation.APPEND, appendOf(readded)).status()).isEqualTo(200);
+    }
+
+    @Test
     void aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack() {
         addAndDeleteBoth();
         append();
@@ -191,7 +208,6 @@ class ReaddedFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The resend removes the snapshot that was spared", withExceptions = AssertionError.class)
     void aLargeExpiryThatIsResentWithoutAKeyKeepsIt() {
         readded = file(table);
         DataFile last = file(table);
@@ -223,21 +239,25 @@ class ReaddedFilesTest extends OnOneTable {
                     @Override
                     public void commit(TableMetadata base, TableMetadata changed) {
                         ObjectNode request = Prepared.request(NAME, base, changed);
-                        sendWithoutAKey(request);
-                        current = sendWithoutAKey(request);
+                        current = TestCatalog.metadata(sendWithoutAKey(request));
+                        Reply resent = sendWithoutAKey(request);
+                        if (resent.status() == 409) {
+                            throw new CommitFailedException("%s", TestCatalog.text(resent));
+                        }
+                        current = TestCatalog.metadata(resent);
                     }
                 },
                 NAME.name());
     }
 
-    private TableMetadata sendWithoutAKey(ObjectNode request) {
-        return TestCatalog.metadata(catalog.owner.handle(new Request(
+    private Reply sendWithoutAKey(ObjectNode request) {
+        return catalog.owner.handle(new Request(
                 Operation.COMMIT_TABLE,
                 NAME.namespace(),
                 NAME.name(),
                 Map.of("library", IcebergBuild.fullVersion()),
                 request.toString().getBytes(UTF_8),
-                catalog.caller("expirer", null, null))));
+                catalog.caller("expirer", null, null)));
     }
 
     private void addAndDeleteBoth() {

@@ -932,20 +932,24 @@ class RerunsTest extends OnOneTable {
                 .isEqualTo(422);
         table.newAppend().appendFile(file(table)).commit();
 
-        assertThat(commit(overtaken).status()).isEqualTo(409);
+        assertThat(commit(overtaken).status())
+                .as("older snapshots have the file")
+                .isEqualTo(422);
         land(Prepared.of(table, back));
         Lake.assertHolds(table, files.get(0));
     }
 
     @Test
-    void aTransactionThatDeletesAFileAndAddsItAgainMayLoseARace() {
+    void aTransactionThatDeletesAFileAndAddsItAgainMayRunAgainAfterALostRace() {
         DataFile file = file(table);
         table.newAppend().appendFile(file).commit();
         Prepared again = Prepared.of(table, t -> t.newDelete().deleteFile(file).commit())
                 .then(t -> t.newAppend().appendFile(file).commit());
         table.newAppend().appendFile(file(table)).commit();
 
-        assertThat(commit(again).status()).isEqualTo(409);
+        assertThat(commit(again).status()).isEqualTo(422);
+        land(Prepared.of(table, t -> t.newDelete().deleteFile(file).commit())
+                .then(t -> t.newAppend().appendFile(file).commit()));
     }
 
     /** Against a model that keeps each snapshot's runs, with branches that fork, move and go, and history that expires. */

@@ -1,6 +1,7 @@
 package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
@@ -90,7 +91,6 @@ class SecondNamesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Iceberg's expiry compares names as text, and no commit to this catalog gave the second one")
     void aStockExpirySparesAFileThatCameWithTwoNames() {
         addAndDelete(file);
         Prepared elsewhere = Prepared.append(table, spelled("s3a", file));
@@ -100,7 +100,8 @@ class SecondNamesTest extends OnOneTable {
         registerUnderItsName(metadata);
         table.refresh();
 
-        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        assertThatThrownBy(table.expireSnapshots().expireOlderThan(Long.MAX_VALUE)::commit)
+                .hasMessageContaining("would delete the live file");
 
         assertThat(catalog.files).contains(file.location());
     }

@@ -2,8 +2,10 @@ package io.waybill.catalog;
 
 import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Iterables;
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
 import org.apache.iceberg.BaseTable;
@@ -14,6 +16,7 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.types.Types;
@@ -155,8 +158,33 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Iceberg's expiry also cleans up after the snapshots that another has removed while it ran")
     void anExpiryThatTheCatalogsOvertakesSparesLiveVectors() {
+        makeTheCatalogsExpiryDue();
+
+        // The library's retry keeps the ids of its first try, and trips if they outnumber the snapshots that are left.
+        assertThatIllegalArgumentException()
+                .isThrownBy(expiry(overtakenBy(() -> catalog.owner.sweep(_ -> true)))::commit);
+        expiry(table).commit();
+
+        assertVectorsExist();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Iceberg's expiry also cleans up after what goes between its commit and its next load",
+            withExceptions = AssertionError.class)
+    void anExpiryThatTheCatalogsFollowsAtOnceSparesLiveVectors() {
+        makeTheCatalogsExpiryDue();
+        int allButOne = Iterables.size(table.snapshots()) - 1;
+
+        expiry(around(() -> {}, () -> catalog.owner.sweep(_ -> true)))
+                .retainLast(allButOne)
+                .commit();
+
+        assertVectorsExist();
+    }
+
+    private void makeTheCatalogsExpiryDue() {
         table.updateProperties()
                 .set("waybill.expire.enabled", "true")
                 .set("history.expire.max-snapshot-age-ms", "60000")
@@ -164,10 +192,6 @@ class SharedPuffinFilesTest extends OnOneTable {
         replaceOneOfTwo();
         append(2);
         catalog.advance(Duration.ofMinutes(2));
-
-        expiry(overtakenBy(() -> catalog.owner.sweep(_ -> true))).commit();
-
-        assertVectorsExist();
     }
 
     @Test
@@ -267,9 +291,9 @@ class SharedPuffinFilesTest extends OnOneTable {
                         return method.invoke(real, arguments);
                     }
                     beforeCommit.run();
-                    Object result = method.invoke(real, arguments);
+                    real.commit((TableMetadata) arguments[0], (TableMetadata) arguments[1]);
                     afterCommit.run();
-                    return result;
+                    return null;
                 }),
                 NAME.name());
     }

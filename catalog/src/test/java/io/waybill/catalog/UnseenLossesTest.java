@@ -15,7 +15,6 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that cost a table rows or files, in ways that the catalog's checks miss. */
 class UnseenLossesTest extends OnOneTable {
@@ -60,9 +59,6 @@ class UnseenLossesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Iceberg's library retries only after a 409, so a request that loses a race gets one",
-            withExceptions = AssertionError.class)
     void aRefusalInvitesNoCleanUpOfAnotherBranchsFile() {
         table.newFastAppend().appendFile(rows).toBranch("audit").commit();
         catalog.advance(Duration.ofHours(30));
@@ -95,9 +91,6 @@ class UnseenLossesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The expiry has deleted the base's list, and a register records nothing else of its files",
-            withExceptions = AssertionError.class)
     void anExpiringTransactionWhoseListLosesAFileIsRefusedAfterARegister() {
         registerAgain();
         table.refresh();
@@ -110,9 +103,6 @@ class UnseenLossesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The search for missing files lets a snapshot pass after 5,000 requests",
-            withExceptions = AssertionError.class)
     void aTagOnALargeHiddenSnapshotThatLacksAFileIsRefused() {
         List<DataFile> files = Lake.files(table, 12_000);
         long broken = land(Prepared.append(table, Map.of(), files)).snapshot().snapshotId();

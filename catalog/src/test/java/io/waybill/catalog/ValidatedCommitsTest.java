@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -71,6 +70,7 @@ class ValidatedCommitsTest {
     void aConflictOnATableOfOverADayIsCalledInvalid() {
         create(2);
         catalog.advance(Duration.ofHours(25));
+        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> catalog.ledger.now());
         ObjectNode commit = copyOnWrite();
         DataFile rival = appendQuietly(0);
 
@@ -117,16 +117,18 @@ class ValidatedCommitsTest {
         Lake.assertHolds(table, live);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "On a table with one ref, the catalog looks only at the head and at the last day's commits",
-            withExceptions = AssertionError.class)
-    void aConflictInvitesNoCleanUpOfAFileThatOnlyAnOldSnapshotHas() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aConflictInvitesNoCleanUpOfAFileThatOnlyAnOldSnapshotHas(boolean storageLists) {
         create(2);
         DataFile again = append(0);
         table.newDelete().deleteFile(again).commit();
         live.remove(again);
+        long written = catalog.ledger.now();
         catalog.advance(Duration.ofHours(25));
+        if (storageLists) {
+            catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> written);
+        }
         fresh = again;
         ObjectNode commit = copyOnWrite();
         appendQuietly(0);

@@ -17,6 +17,7 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.DeletionLocks;
 import io.waybill.tables.cleanup.SecondNames;
 import io.waybill.tables.commit.fileguard.Census;
+import io.waybill.tables.commit.fileguard.DoomedFiles;
 import io.waybill.tables.commit.runs.Extras;
 import io.waybill.tables.commit.runs.Repeats;
 import io.waybill.tables.files.Parallel;
@@ -266,6 +267,7 @@ final class Attempt {
             targets.forEach(target -> made.put(target.lane(), apply(target, drafts.get(target.lane()), overlaps)));
             tips.forEach(
                     (lane, tip) -> transaction.edit(secondNames.admit(tip.table(), requireNonNull(drafts.get(lane)))));
+            drafts.values().forEach(DoomedFiles::requireNoneIn);
             if (inFlight.isForfeited(commit)) {
                 throw Refusal.cannotTell(
                         "Another request with some of the same files has just been refused, and its sender may delete them");

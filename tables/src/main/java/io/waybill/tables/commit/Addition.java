@@ -21,6 +21,14 @@ public record Addition(
         Map<String, String> summary,
         Supplier<Files> files) {
 
-    /** What its own manifests say that it adds and removes. */
-    public record Files(List<String> added, Set<String> removed) {}
+    /**
+     * What its own manifests say that it adds and removes.
+     *
+     * @param oldestMillis asks storage when the first of the added files was written. It gives 0 if that is not known
+     */
+    public record Files(List<String> added, Set<String> removed, Supplier<Long> oldestMillis) {
+        public Files(List<String> added, Set<String> removed) {
+            this(added, removed, () -> 0L);
+        }
+    }
 }

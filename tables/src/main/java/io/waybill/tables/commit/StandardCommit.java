@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.compat.EagerExpiry;
+import io.waybill.tables.commit.compat.ExpiryCleanUp;
 import io.waybill.tables.commit.compat.HiddenHistory;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.compat.SparedSnapshot;
@@ -70,6 +71,7 @@ public final class StandardCommit implements Change {
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
     private final SparedSnapshot sparing;
+    private final ExpiryCleanUp cleanUp;
     private final @Nullable Validation validation;
 
     /** Those of its snapshots. Empty unless it does nothing but put snapshots on branches. */
@@ -108,6 +110,7 @@ public final class StandardCommit implements Change {
         });
         boolean isTransient = sender.deletesCreate() && createsTable();
         this.expiry = new EagerExpiry(isTransient ? List.of() : updates, warehouse);
+        this.cleanUp = new ExpiryCleanUp(updates, sender, expiry, snapshots.manifests());
         for (MetadataUpdate update : updates) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
                 SnapshotInfo snapshot = SnapshotInfo.of(add.snapshot());
@@ -214,6 +217,7 @@ public final class StandardCommit implements Change {
             inUse.prepare(likelyBase);
             fileTypes.read(likelyBase);
             sparing.prepare(likelyBase);
+            cleanUp.prepare(likelyBase);
             gained.read(likelyBase);
             hidden.requireSafeRefs(likelyBase);
         });
@@ -274,6 +278,7 @@ public final class StandardCommit implements Change {
         hidden.requireSafeRefs(draft);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
         List<MetadataUpdate> safe = sparing.safeUpdates(draft);
+        cleanUp.admit(draft, sparing);
         Updates applier = new Updates(draft, safe, warehouse);
         hidden.requireInformedCleanUp(draft, expiry);
         Territory territory = own == null ? null : own.get();

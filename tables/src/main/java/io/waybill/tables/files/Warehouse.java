@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,6 +53,7 @@ public final class Warehouse {
 
     private static final String ROOM_FOR_FILE_NAME = "-".repeat(128);
     private static final int FEW_FILES = 8;
+    private static final int MAX_DATED_FILES = 10_000;
     private static final int PASSES_TO_REGAIN_TRUST = 1000;
 
     private final FileIO io;
@@ -299,6 +301,31 @@ public final class Warehouse {
             Links.requireOwnName(location, roots);
             sizes.accept(location, size.getAsLong());
         });
+    }
+
+    /** By storage's clock. Empty if the FileIO does not list the file. */
+    public Optional<Long> writtenAt(String location) {
+        CriticalSection.leave();
+        return listAll(location)
+                .findFirst()
+                .filter(file -> Locations.canonical(file.location()).equals(Locations.canonical(location)))
+                .map(FileInfo::createdAtMillis);
+    }
+
+    /** The earliest such time of some files, or 0 if storage does not tell them all, or they are too many to ask for. */
+    public long firstWrittenAt(List<String> locations) {
+        if (locations.size() > MAX_DATED_FILES) {
+            return 0;
+        }
+        try {
+            return parallel.map(locations, this::writtenAt).stream()
+                    .mapToLong(time -> time.orElse(0L))
+                    .min()
+                    .orElse(0);
+        } catch (RuntimeException _) {
+            // A policy may forbid listings, and no retry would change that.
+            return 0;
+        }
     }
 
     public boolean exists(String location) {

@@ -25,7 +25,7 @@ public final class Lineage {
      * @param runParentId the parent of that snapshot
      * @param source a hash of the files that its writer sent, which tells a resend from a different attempt
      * @param line see {@link Ancestry}
-     * @param liveFiles those that its manifest list counts, or 0 if it was registered or an earlier release landed it
+     * @param liveFiles those that its manifest list counts, or 0 if it was registered without a ref, or an earlier release did not count them
      * @param lastNonAppend the serial of the newest among it and its ancestors that is not known to be an append, or 0
      * @param lastNonBlind the same for an append that did not depend on what the table held
      * @param principal who committed it, or empty if that is not known

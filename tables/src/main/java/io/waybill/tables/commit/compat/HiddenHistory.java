@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * {@link io.waybill.tables.commit.StandardCommit}, and it does nothing on a table without a window.
  */
 public final class HiddenHistory {
-    /** A search for a snapshot's files that needs more requests to storage than this lets it pass. */
-    private static final int MAX_REQUESTS = 5000;
-
     private final List<MetadataUpdate> updates;
     private final Sender sender;
     private final Warehouse warehouse;
@@ -149,13 +145,7 @@ public final class HiddenHistory {
     }
 
     private Optional<String> search(SnapshotInfo snapshot) {
-        AtomicInteger requests = new AtomicInteger();
-        try {
-            return Optional.ofNullable(new TableSearch(warehouse, () -> requests.incrementAndGet() > MAX_REQUESTS)
-                    .missingFromHeads(List.of(snapshot)));
-        } catch (TableSearch.GaveUp _) {
-            return Optional.empty();
-        }
+        return Optional.ofNullable(new TableSearch(warehouse, () -> false).missingFromHeads(List.of(snapshot)));
     }
 
     private void requireFirst(Draft draft, @Nullable String wapId, @Nullable String source) {

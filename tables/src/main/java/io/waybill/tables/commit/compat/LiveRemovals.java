@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNullElse;
 import static org.apache.iceberg.ManifestContent.DATA;
 import static org.apache.iceberg.ManifestContent.DELETES;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.Streams;
+import io.waybill.protocol.FileNames;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.manifest.FileEntry;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Looks for files that expiring snapshots mark as deleted, though a snapshot that stays has them: files that were added
  * again, and Puffin files that hold other vectors. It goes by manifests, so it does not matter who wrote the table
- * or when. What it cannot read, or could read only at length, is taken to have such a file.
+ * or when.
  */
 final class LiveRemovals {
     /** The most lists that one step reads. */
@@ -53,7 +56,7 @@ final class LiveRemovals {
     }
 
     /**
-     * The oldest remover that may have marked such a file.
+     * The oldest remover that may have marked such a file. What cannot be read, or only at length, is taken to have one.
      *
      * @param isDead whether a data file is known not to have come back
      * @param ends the oldest snapshot that stays, and the heads
@@ -83,6 +86,33 @@ final class LiveRemovals {
         } catch (CannotTell _) {
             int first = parallel.map(removers, it -> exists(it.manifestList())).indexOf(true);
             return first < 0 ? Optional.empty() : Optional.of(removers.get(first));
+        }
+    }
+
+    /** None if they are past the limits. */
+    Set<String> dataFilesRemovedBy(List<SnapshotInfo> removers) {
+        try {
+            return markedIn(only(DATA, markingManifests(removers)), removers).keySet();
+        } catch (CannotTell _) {
+            return Set.of();
+        }
+    }
+
+    /** A data file of the heads that is one of these, spelled otherwise. None if the heads are past the limits. */
+    Optional<String> liveUnderAnotherName(List<String> files, List<SnapshotInfo> heads) {
+        if (files.isEmpty()) {
+            return Optional.empty();
+        }
+        ListMultimap<String, String> names = Multimaps.index(files, FileNames::identity);
+        Predicate<String> isRespelled =
+                path -> !names.get(FileNames.identity(path)).stream().allMatch(path::equals);
+        try {
+            return this.<String>select(
+                            only(DATA, listedBy(heads, Manifest::hasLiveFiles)),
+                            _ -> it -> it.isLive() && isRespelled.test(it.path()) ? it.path() : null)
+                    .findFirst();
+        } catch (CannotTell _) {
+            return Optional.empty();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.waybill.tables.commit.compat;
 
+import com.google.common.collect.Sets;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.manifest.Manifests;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.MetadataUpdate;
@@ -30,28 +32,37 @@ import org.jspecify.annotations.Nullable;
 public final class SparedSnapshot {
     private final List<MetadataUpdate> updates;
     private final LiveRemovals removals;
-    private final Set<Long> expiring = new HashSet<>();
+    private final Set<Long> expiring;
     private boolean prepared;
+    private boolean showsGap;
     private @Nullable Long spared;
 
     /** @param cleansUp whether the sender is that library */
     public SparedSnapshot(List<MetadataUpdate> updates, boolean cleansUp, Manifests manifests) {
         this.updates = updates;
         this.removals = new LiveRemovals(manifests);
-        // An expiry in a transaction has deleted its files already.
-        if (cleansUp && updates.stream().allMatch(SparedSnapshot::belongsToExpiry)) {
+        this.expiring = cleansUp ? expiredAloneBy(updates) : Set.of();
+    }
+
+    /** The snapshots that a request removes, if it is only an expiry. One in a transaction has deleted its files already. */
+    static Set<Long> expiredAloneBy(List<MetadataUpdate> updates) {
+        Set<Long> ids = new HashSet<>();
+        if (updates.stream().allMatch(SparedSnapshot::belongsToExpiry)) {
             for (MetadataUpdate update : updates) {
                 if (update instanceof MetadataUpdate.RemoveSnapshots remove) {
-                    expiring.addAll(remove.snapshotIds());
+                    ids.addAll(remove.snapshotIds());
                 }
             }
         }
+        return ids;
     }
 
     public void prepare(Draft table) {
-        spared = expiring.isEmpty() || table.isNew()
-                ? null
-                : choose(table).map(SnapshotInfo::id).orElse(null);
+        if (!expiring.isEmpty() && !table.isNew()) {
+            Optional<Long> left = leftOffMain(table);
+            showsGap = left.isPresent();
+            spared = left.or(() -> choose(table).map(SnapshotInfo::id)).orElse(null);
+        }
         prepared = true;
     }
 
@@ -76,6 +87,26 @@ public final class SparedSnapshot {
         return spared != null;
     }
 
+    /** Whether the spared snapshot is off main's chain already, so that the sender is sure to look for live files. */
+    public boolean showsGap() {
+        return showsGap;
+    }
+
+    /**
+     * One that an earlier expiry may have spared, if this one names snapshots that have gone, as a resend without a key does.
+     * Its sender will clean up after those too, and what they removed can no longer be read.
+     */
+    private Optional<Long> leftOffMain(Draft table) {
+        if (expiring.stream().allMatch(table.lineage()::retains)) {
+            return Optional.empty();
+        }
+        return Sets.difference(expiring, expiringOnMain(table)).stream()
+                .flatMap(id -> Stream.ofNullable(table.lineage().snapshot(id)))
+                .filter(SparedSnapshot::mayRemoveFiles)
+                .map(SnapshotInfo::id)
+                .findFirst();
+    }
+
     /** The snapshot to spare, so that none that stays loses a file. */
     private Optional<SnapshotInfo> choose(Draft table) {
         HistoryList history = table.list(ListKind.SNAPSHOTS);
@@ -97,7 +128,7 @@ public final class SparedSnapshot {
                 .flatMap(ref -> Stream.ofNullable(table.lineage().snapshot(ref.snapshotId())));
         List<SnapshotInfo> ends =
                 Stream.concat(Stream.of(oldest), heads).distinct().toList();
-        Predicate<String> isDead = knownToBeDead(table);
+        Predicate<String> isDead = knownToBeDead(table, expiring);
         Optional<SnapshotInfo> risky = removals.firstToHarm(
                 removers, isDead, ends, () -> removersAmong(kept.get().skip(1)));
         // Sparing the last leaves the chain whole, so its own files are then at risk.
@@ -108,7 +139,7 @@ public final class SparedSnapshot {
     }
 
     /** The guard's notes save reading a busy table. They may miss what a register brought, which all has one version. */
-    private Predicate<String> knownToBeDead(Draft table) {
+    static Predicate<String> knownToBeDead(Draft table, Set<Long> expiring) {
         List<Entry> first =
                 table.list(ListKind.SNAPSHOTS).streamFrom(0).limit(2).toList();
         return first.getFirst().isOfSameVersion(first.getLast())
@@ -116,10 +147,15 @@ public final class SparedSnapshot {
                 : file -> FileGuard.wasLastRemovedBy(table.lineage(), expiring, file);
     }
 
-    /** The first that may remove files, and one more than are read. A summary need not count them. */
+    /** A summary need not count them. */
+    static boolean mayRemoveFiles(SnapshotInfo snapshot) {
+        return !snapshot.is(DataOperations.APPEND) || Delta.announcedRemovals(snapshot) > 0;
+    }
+
+    /** The first that may remove files, and one more than are read. */
     private static List<SnapshotInfo> removersAmong(Stream<SnapshotInfo> snapshots) {
         return snapshots
-                .filter(it -> !it.is(DataOperations.APPEND) || Delta.announcedRemovals(it) > 0)
+                .filter(SparedSnapshot::mayRemoveFiles)
                 .limit(LiveRemovals.MAX_SNAPSHOTS + 1)
                 .toList();
     }
@@ -129,14 +165,18 @@ public final class SparedSnapshot {
      * sender that names an expired snapshot saw an earlier table.
      */
     private boolean mayLookUnbroken(Draft table) {
-        long ancestors = Stream.iterate(
+        return expiringOnMain(table).equals(expiring) || !expiring.stream().allMatch(table.lineage()::retains);
+    }
+
+    private Set<Long> expiringOnMain(Draft table) {
+        return Stream.iterate(
                         table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)),
                         Objects::nonNull,
                         it -> table.lineage().snapshot(it.parentId()))
                 .limit(table.list(ListKind.SNAPSHOTS).size())
-                .filter(it -> expiring.contains(it.id()))
-                .count();
-        return ancestors == expiring.size() || !expiring.stream().allMatch(table.lineage()::retains);
+                .map(SnapshotInfo::id)
+                .filter(expiring::contains)
+                .collect(Collectors.toSet());
     }
 
     private static boolean belongsToExpiry(MetadataUpdate update) {

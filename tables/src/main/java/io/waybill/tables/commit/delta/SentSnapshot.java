@@ -238,13 +238,12 @@ public final class SentSnapshot {
         List<FileEntry> entries = files.readableEntries(listed.stream()
                 .filter(manifest -> authors.contains(manifest.snapshotId()))
                 .toList());
+        List<FileEntry> added = Delta.filter(entries, entry -> isNew(entry, authors));
+        List<String> paths = added.stream().map(FileEntry::path).distinct().toList();
         return new Addition.Files(
-                entries.stream()
-                        .filter(entry -> isNew(entry, authors))
-                        .map(FileEntry::identity)
-                        .toList(),
-                Delta.identities(
-                        entries.stream().filter(entry -> !entry.isLive()).toList()));
+                added.stream().map(FileEntry::identity).toList(),
+                Delta.identities(Delta.filter(entries, entry -> !entry.isLive())),
+                new Once<>(() -> manifests.warehouse().firstWrittenAt(paths)));
     }
 
     /** Those of the files that the request's snapshots add whose manifests it has read. */

@@ -222,7 +222,7 @@ public final class Import implements Change {
         read.samples().forEach(file -> Footprint.addFile(draft, file));
         for (SnapshotInfo snapshot : snapshots) {
             long id = snapshot.id();
-            draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()));
+            draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()), read.liveFilesOf(id));
             Footprint.adopt(table.rows(), draft.tableId(), snapshot.manifestList());
             FileGuard.note(draft, snapshot, read.addedBy(id), read.removedBy(id));
             Origin origin = runs.originOf(table, snapshot, branches.get(id), () -> read.ofFlinkCommit(id));

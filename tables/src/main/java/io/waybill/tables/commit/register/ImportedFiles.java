@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.UnfinishedDeletions;
+import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.StorageException;
@@ -45,6 +46,7 @@ final class ImportedFiles {
     private final Map<Long, Set<String>> added = new HashMap<>();
     private final Map<Long, Set<String>> removed = new HashMap<>();
     private final Map<Long, List<String>> flinkFiles = new HashMap<>();
+    private final Map<Long, Long> liveFiles = new HashMap<>();
     private final Map<String, String> oneByDirectory = new TreeMap<>();
     private final Set<String> directories = new TreeSet<>();
     private long bytesLeft = MAX_MANIFEST_BYTES;
@@ -94,6 +96,11 @@ final class ImportedFiles {
         return removed.getOrDefault(snapshotId, Set.of());
     }
 
+    /** As a head's manifest list counts them, or 0 for any other snapshot. */
+    long liveFilesOf(long snapshotId) {
+        return liveFiles.getOrDefault(snapshotId, 0L);
+    }
+
     /** Exactly what one of a Flink sink's last commits added, or nothing for any other snapshot. */
     List<String> ofFlinkCommit(long snapshotId) {
         return flinkFiles.getOrDefault(snapshotId, List.of());
@@ -111,7 +118,11 @@ final class ImportedFiles {
 
     private void readHeads(List<SnapshotInfo> heads) {
         Map<String, Manifest> manifests = new LinkedHashMap<>();
-        warehouse.parallel().map(heads, this::listOf).stream()
+        List<List<Manifest>> lists = warehouse.parallel().map(heads, this::listOf);
+        for (int i = 0; i < heads.size(); i++) {
+            liveFiles.put(heads.get(i).id(), Math.max(0, Delta.liveFiles(lists.get(i))));
+        }
+        lists.stream()
                 .flatMap(List::stream)
                 .sorted(Comparator.comparingLong(Manifest::sequenceNumber).reversed())
                 .forEach(manifest -> manifests.putIfAbsent(manifest.path(), manifest));

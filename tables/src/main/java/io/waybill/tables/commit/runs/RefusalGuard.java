@@ -1,22 +1,22 @@
 package io.waybill.tables.commit.runs;
 
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Packer;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.fileguard.OtherBranches;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Lineage;
-import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SnapshotInfo;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * instead unless the files are known not to be live.
  */
 public final class RefusalGuard {
+    /** Half of a note's life, which leaves the rest for the error of storage's clock. */
+    private static final Duration YOUNG = Ledger.KEY_LIFETIME.dividedBy(2);
+
     private final List<Addition> additions;
     private final List<String> statisticsFiles;
     private final boolean replacesTable;
@@ -56,29 +59,30 @@ public final class RefusalGuard {
             }
             Addition.Files files = addition.files().get();
             removed.addAll(files.removed());
-            // After a conflict the writer must be free to try again with a file that it moves, or another branch has.
             Long head = predecessor.apply(table, addition);
             boolean isConflict = otherwise.problem() == Problem.CONFLICT;
             boolean followsConflict = otherwise.problem() == Problem.BAD_REQUEST && isQuestion(addition);
+            // What is wrong with a question would only puzzle the client's user.
+            Refusal shown = followsConflict ? Refusal.conflict("The commit has failed") : otherwise;
             if (isConflict || followsConflict) {
                 FileGuard.requireNew(table, head, files.added(), removed, ledger.now());
             }
             if (!isConflict) {
                 requireUnencrypted(table, head, otherwise);
-                // What is wrong with a question would only puzzle the client's user.
-                FileGuard.requireUnseen(
-                        table, files.added(), followsConflict ? Refusal.conflict("The commit has failed") : otherwise);
-                if (otherwise.isFailedValidation()) {
-                    requireNoneLive(table, head, files.added(), otherwise, ledger.now());
-                }
-                // A branch's census shows nothing of what another ref holds.
-                boolean censusSuffices = otherwise.isFailedValidation() && hasOneRef(table, ledger);
-                if (!censusSuffices && !followsConflict && !files.added().isEmpty()) {
-                    FileGuard.requireAllNoted(table, otherwise, ledger);
-                }
             } else if (replacesTable) {
                 // Iceberg's library sends a replacement of the table again unchanged, so a 409 would gain it nothing.
                 requireNoneLive(table, table.headOf(SnapshotRef.MAIN_BRANCH), files.added(), otherwise, ledger.now());
+            } else if (isCherryPick(addition)) {
+                continue;
+            }
+            FileGuard.requireUnseen(table, files.added(), shown);
+            if (otherwise.isFailedValidation()) {
+                requireNoneLive(table, head, files.added(), otherwise, ledger.now());
+            }
+            if (isConflict || followsConflict) {
+                OtherBranches.requireNoneHas(table, files.added(), shown, ledger);
+            } else if (!files.added().isEmpty()) {
+                requireInNoOlderSnapshot(table, files, otherwise, ledger);
             }
         }
         if (otherwise.problem() != Problem.CONFLICT && !statisticsFiles.isEmpty()) {
@@ -87,11 +91,22 @@ public final class RefusalGuard {
         }
     }
 
-    private static boolean hasOneRef(Lineage table, Ledger ledger) {
-        Packer refs = RowKind.REF.of(table.tableId());
-        AtomicInteger seen = new AtomicInteger();
-        ledger.rows().scan(refs.pack(), refs.packEnd(), (_, _) -> seen.incrementAndGet() < 2);
-        return seen.get() == 1;
+    /** A snapshot that added a file since it was written has left a note, so a young file without one is in none. */
+    private static void requireInNoOlderSnapshot(
+            Lineage table, Addition.Files files, Refusal otherwise, Ledger ledger) {
+        try {
+            FileGuard.requireAllNoted(table, otherwise, ledger);
+        } catch (Refusal doubt) {
+            // No bad or denied request is worth asking storage.
+            if (!otherwise.isFailedValidation() || files.oldestMillis().get() < ledger.now() - YOUNG.toMillis()) {
+                throw doubt;
+            }
+        }
+    }
+
+    /** Its sender has taken the files from the table and written none, and needs the 409 to try again. */
+    private static boolean isCherryPick(Addition addition) {
+        return addition.summary().containsKey(SnapshotSummary.SOURCE_SNAPSHOT_ID_PROP);
     }
 
     /**

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.fileguard.FileGuard;
-import io.waybill.tables.files.CriticalSection;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -23,7 +22,6 @@ import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.io.FileInfo;
 
 /**
  * A copy of a file's rows is too new for the file's deletes to reach, so it brings back the rows of any delete that its
@@ -166,11 +164,7 @@ public final class UnseenDeletes {
         return files;
     }
 
-    /** Empty if the FileIO does not list it. */
     private Optional<Long> writtenAt(String location) {
-        CriticalSection.leave();
-        return Doubt.unlessRead(() -> manifests.warehouse().listAll(location).findFirst())
-                .filter(file -> file.location().equals(location))
-                .map(FileInfo::createdAtMillis);
+        return Doubt.unlessRead(() -> manifests.warehouse().writtenAt(location));
     }
 }
