@@ -14,6 +14,7 @@ import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Overlay;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -35,6 +36,11 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
     public List<String> note(long tableId, String uuid) {
         Footprints.surveyNow(tableId, ledger, warehouse);
         List<String> covered = directories(new Overlay(ledger.rows(), List.of()), tableId);
+        write(notices(uuid, covered));
+        return covered;
+    }
+
+    private static List<String> notices(String uuid, List<String> covered) {
         List<String> directories = covered;
         while (directories.size() > MAX_DIRECTORIES) {
             int deepest = directories.stream().mapToInt(SLASH::countIn).max().orElseThrow();
@@ -43,21 +49,28 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
                     .distinct()
                     .toList();
         }
-        List<String> names = names(
+        return names(
                 uuid,
                 directories,
                 directory -> Stream.concat(
                         Stream.of(in(directory)), upFrom(directory).map(Departures::within)));
-        write(names);
-        return covered;
     }
 
     /**
      * For a table that is dropped without a purge, which is how Trino unregisters. Most such tables are simply gone, so the
-     * notice covers no directory, where it would stop deletions for every later table.
+     * notices cover only the directories that it shares, which this returns. Elsewhere they would just stop later tables' deletions.
      */
-    public void noteDrop(String uuid) {
-        write(names(uuid, List.of(), Stream::of));
+    public Set<String> noteDrop(long tableId, String uuid) {
+        List<String> shared = sharedDirectories(new Overlay(ledger.rows(), List.of()), tableId);
+        write(notices(uuid, shared));
+        return Set.copyOf(shared);
+    }
+
+    /** Where both a table and another are known to have had files. */
+    public List<String> sharedDirectories(Overlay rows, long tableId) {
+        return Footprint.directories(rows, tableId).stream()
+                .filter(directory -> Footprint.isShared(ledger.rows(), directory, tableId))
+                .toList();
     }
 
     private void write(List<String> names) {

@@ -19,6 +19,7 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -88,14 +89,23 @@ public final class Drops {
             if (committed != null && !hasWholeFile(committed)) {
                 committed.readHistory(); // Before the lock, so that commits go on while a long one is read.
             }
-            if (committed != null) {
-                new Departures(ledger, warehouse)
-                        .noteDrop(committed.definition().metadata().uuid());
-            }
+            Departures departures = new Departures(ledger, warehouse);
+            Set<String> noted = committed == null
+                    ? Set.of()
+                    : departures.noteDrop(
+                            committed.id(), committed.definition().metadata().uuid());
             NewestFiles newest = committed == null
                     ? NewestFiles.NONE
                     : NewestFiles.of(committed.id(), committed.definition(), ledger, warehouse);
-            return pipeline.locked(lane, () -> join(step, lane, lane.tip(), newest));
+            return pipeline.locked(lane, () -> {
+                Lane.Tip tip = lane.tip();
+                TableState table = tip.table();
+                if (table != null && !noted.containsAll(departures.sharedDirectories(tip.rows(), table.id()))) {
+                    throw new UnavailableException(
+                            "The table has begun to share a directory during its drop. Try again");
+                }
+                return join(step, lane, tip, newest);
+            });
         } catch (Refusal refusal) {
             throw explained(refusal);
         } catch (NoRoom noRoom) {
