@@ -7,14 +7,18 @@ import static io.waybill.catalog.SharedWarehouse.OFF;
 import static io.waybill.catalog.SharedWarehouse.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Longs;
 import io.waybill.catalog.SharedWarehouse.Cluster;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import io.waybill.ledger.raft.guard.DataDirectory;
 import java.nio.file.Path;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster serves no table whose files another cluster has deleted since it was searched. */
 class FilesAfterATakeoverTest extends OnASharedWarehouse {
@@ -85,6 +89,38 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         old.collect();
 
         assertThat(warehouse.client.files).containsAll(takenAlong);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakeoverFromBeforeAClusterBeganIsNoGapInItsHistory(boolean beganWithTheLastRelease) {
+        warehouse.marks.write("taken-over-by", Longs.toByteArray(DataDirectory.newCluster()));
+        Cluster later = warehouse.foundEmpty();
+        later.stop();
+        if (beganWithTheLastRelease) {
+            warehouse.marks.delete("first-holder/" + later.id);
+        }
+
+        assertThat(Gap.endOf(later.start().ledger)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A cluster that has run only 60f72f1d has not noted who held the warehouse",
+            withExceptions = AssertionError.class)
+    void aClusterThatIsUpgradedAsItComesBackSearchesBeforeItServes() {
+        Cluster old = warehouse.found(LONG);
+        Cluster successor = successorOf(old);
+        successor.overwrite();
+        successor.collect();
+        successor.stop();
+        for (String newer : Set.of("successors/", "deleted/", "first-holder/")) {
+            warehouse.marks.list(newer).forEach(warehouse.marks::delete);
+        }
+
+        old.comeBack();
+
+        assertLacksAFile(old.load());
     }
 
     @Test

@@ -100,6 +100,10 @@ final class SharedWarehouse implements AutoCloseable {
         return first;
     }
 
+    Cluster foundEmpty() {
+        return new Cluster(OFF).start();
+    }
+
     /** The new cluster is not started. */
     Cluster restore(Cluster named, Instant point, Fencing fencing, Duration retention) {
         Cluster next = new Cluster(retention);

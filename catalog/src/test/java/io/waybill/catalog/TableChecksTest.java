@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that comes back is served only after one search, which no request waits long for. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -83,14 +84,31 @@ class TableChecksTest extends OnOneTable {
     @Test
     void aRestoredTableThatTheLastReleaseRefusedForLackOfDataStaysRefusedAfterTheUpgrade() {
         catalog.io.deleteFile(live.location());
-        Ledger restored = restore(catalog.io);
-        long id = Names.tableId(restored.rows().get(Names.key(NAME)));
-        Edit mended = new Edit.Put(CheckRow.key(id), Longs.toByteArray(restored.restoredAtMillis()));
-        restored.propose(new Command(null, List.of(), List.of(mended))).join();
+        restoreAsAnEarlierReleaseDid();
 
         assertThat(load()).isEqualTo(422);
         catalog.io.addFile(live.location(), new byte[1]);
         assertThat(load()).isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The upgrade's search refuses a table for an older snapshot's lost data file",
+            withExceptions = AssertionError.class)
+    void aRestoredTableThatAnEarlierReleaseServedIsStillServedAfterTheUpgrade() {
+        catalog.table(NAME.name(), "writer").newDelete().deleteFile(live).commit();
+        catalog.io.deleteFile(live.location());
+
+        restoreAsAnEarlierReleaseDid();
+
+        assertThat(load()).isEqualTo(200);
+    }
+
+    private void restoreAsAnEarlierReleaseDid() {
+        Ledger restored = restore(catalog.io);
+        long id = Names.tableId(restored.rows().get(Names.key(NAME)));
+        Edit mended = new Edit.Put(CheckRow.key(id), Longs.toByteArray(restored.restoredAtMillis()));
+        restored.propose(new Command(null, List.of(), List.of(mended))).join();
     }
 
     @Test

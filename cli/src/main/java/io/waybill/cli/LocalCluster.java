@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The blob service and catalog nodes as processes on loopback. Unless detached, they die with this process.
@@ -70,6 +71,7 @@ public final class LocalCluster implements AutoCloseable {
                                 .formatted(node.id(), node.data()));
             }
         }
+        setAsideLeftovers(nodes.getFirst().data());
         blob.start();
         save();
         blob.awaitReady();
@@ -202,6 +204,25 @@ public final class LocalCluster implements AutoCloseable {
     public void destroy() {
         close();
         LocalService.delete(dir());
+    }
+
+    /** A node that has waited with an empty disk leaves a log and a store. They are kept, in case only its identity was lost. */
+    private static void setAsideLeftovers(Path data) {
+        List<Path> parts = Stream.of("raft", "store")
+                .map(data::resolve)
+                .filter(Files::exists)
+                .toList();
+        if (parts.isEmpty()) {
+            return;
+        }
+        try {
+            Path aside = Files.createTempDirectory(data, "before-restore-");
+            for (Path part : parts) {
+                Files.move(part, aside.resolve(part.getFileName()));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** A node that is not among the founders waits until it is made a member. */

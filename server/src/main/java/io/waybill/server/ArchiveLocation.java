@@ -2,6 +2,7 @@ package io.waybill.server;
 
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
+import io.waybill.ledger.raft.archive.Archiver;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
 import io.waybill.storage.s3.LeanS3FileIO;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchiveLocation implements AutoCloseable {
 
     private static final String OFF = "off";
+    private static final String FOLDER = "/_waybill/archive/";
     private static final Duration RETENTION = Duration.ofHours(24);
     /** A local cluster's archive shares one small disk with everything else. */
     private static final Duration LOCAL_RETENTION = Duration.ofHours(1);
@@ -54,7 +56,7 @@ final class ArchiveLocation implements AutoCloseable {
         if (!canList && !chosen.isEmpty()) {
             throw new ConfigException("The setting 'archive.location' needs a FileIO that can list files");
         }
-        archive = canList ? new ArchiveConfig(new BlobMarks(storage, root, "/_waybill/archive/"), retention) : null;
+        archive = canList ? new ArchiveConfig(new BlobMarks(storage, root, FOLDER), retention) : null;
     }
 
     /** An empty mount point would pass for a new archive, and take segments that no restore finds. */
@@ -65,7 +67,13 @@ final class ArchiveLocation implements AutoCloseable {
     }
 
     WarehouseSeals seals(Ledger ledger) {
-        return new WarehouseSeals(ledger, storage, ownRoot);
+        return new WarehouseSeals(ledger, storage, ownRoot, WarehouseSeals.Scope.ARCHIVE);
+    }
+
+    /** Whether a ledger's cluster has begun its archive in a location. */
+    static boolean holds(FileIO storage, String location, Ledger ledger) {
+        return Archiver.hasBegunIn(
+                new BlobMarks(storage, List.of(location), FOLDER), Long.parseUnsignedLong(ledger.cluster(), 16));
     }
 
     /** Null if the node keeps no archive. */

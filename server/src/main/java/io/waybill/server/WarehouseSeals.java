@@ -31,10 +31,25 @@ final class WarehouseSeals {
     private final @Nullable FileIO storage;
     private final List<String> warehouses;
 
+    private final Scope scope;
+
     /** If two nodes seal a directory at once, the loser's seal is an idle empty file. */
     private final String ownName = "volume-" + UUID.randomUUID();
 
-    WarehouseSeals(Ledger ledger, @Nullable FileIO storage, List<String> warehouses) {
+    /** For whom a seal is made, and when. */
+    enum Scope {
+        /** At once, and for restored clusters too, whose tables name its files. */
+        WAREHOUSE,
+        /** For one cluster, by a node that sees what that has archived. A restored cluster may use a new volume. */
+        ARCHIVE
+    }
+
+    WarehouseSeals(Ledger ledger, FileIO storage, List<String> warehouses) {
+        this(ledger, storage, warehouses, Scope.WAREHOUSE);
+    }
+
+    WarehouseSeals(Ledger ledger, @Nullable FileIO storage, List<String> warehouses, Scope scope) {
+        this.scope = scope;
         this.ledger = ledger;
         this.storage = storage;
         this.warehouses = storage instanceof LocalFileIO ? warehouses : List.of();
@@ -52,7 +67,7 @@ final class WarehouseSeals {
 
     /**
      * Seals each directory that has no seal yet, and enforces them all. A node serves only while this keeps succeeding, so
-     * no commit comes before the seals. It does not block, since the ledger's own threads call it.
+     * no commit comes before a warehouse's seal. It does not block, since the ledger's own threads call it.
      */
     CompletableFuture<Void> agreeWithCluster() {
         return CompletableFuture.allOf(warehouses.stream()
@@ -64,6 +79,9 @@ final class WarehouseSeals {
 
     private void seal(String warehouse) {
         try {
+            if (scope == Scope.ARCHIVE && !ArchiveLocation.holds(directories(), warehouse, ledger)) {
+                return;
+            }
             directories().writeSeal(warehouse, ownName);
         } catch (UncheckedIOException e) {
             // A directory that takes no seal takes no commit's files either, and must not stop work in the others.
@@ -79,7 +97,8 @@ final class WarehouseSeals {
         return (LocalFileIO) requireNonNull(storage);
     }
 
-    private static byte[] key(String warehouse) {
-        return new Packer().tag('M').text(Homes.canonical(warehouse)).pack();
+    private byte[] key(String warehouse) {
+        Packer key = new Packer().tag('M').text(Homes.canonical(warehouse));
+        return (scope == Scope.ARCHIVE ? key.text(ledger.cluster()) : key).pack();
     }
 }

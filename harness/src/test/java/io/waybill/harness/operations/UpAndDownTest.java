@@ -107,6 +107,30 @@ class UpAndDownTest {
     }
 
     @Test
+    void upRestoresANodeThatHasAlreadyWaitedWithAnEmptyDisk() throws IOException {
+        waybill("up", "--dir", dir, "--port", ports.first(), "--nodes", 1, "--detach")
+                .output();
+        TableIdentifier dropped = TableIdentifier.of("depot", "dropped");
+        try (RESTCatalog catalog = connect()) {
+            catalog.createNamespace(dropped.namespace());
+            catalog.createTable(dropped, new Schema());
+            catalog.dropTable(dropped, false); // which waits for the archive
+        }
+        LocalService node = LocalCluster.in(dir).build().node("n1");
+        node.wipe();
+        node.start();
+        await().atMost(Duration.ofMinutes(2))
+                .until(() -> Files.exists(node.data().resolve("raft")));
+        node.kill();
+
+        waybill("up", "--dir", dir, "--restore", "--detach").output();
+
+        try (RESTCatalog catalog = connect()) {
+            assertThat(catalog.listNamespaces()).containsExactly(dropped.namespace());
+        }
+    }
+
+    @Test
     void upLeavesOutTheNodesThatWereRemoved() throws IOException {
         waybill("up", "--dir", dir, "--port", ports.first(), "--nodes", 5, "--detach")
                 .output();

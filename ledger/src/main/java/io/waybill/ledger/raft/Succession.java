@@ -149,11 +149,12 @@ final class Succession {
     private void settle(Ledger ledger) {
         List<String> replacements = fence.replacements();
         // A node that has served without a break would have seen a notice.
-        OptionalLong holder = settled ? OptionalLong.empty() : fence.otherHolder();
+        OptionalLong holder = settled ? OptionalLong.empty() : laterHolder();
         if (!uncovered(replacements, holder).isEmpty()) {
             settled = false;
             long back = currentMillis(ledger);
-            List<byte[]> uncovered = uncovered(replacements, holder);
+            // The rows are current now, and may show a restore that an empty node did not know of.
+            List<byte[]> uncovered = uncovered(replacements, laterHolder());
             if (!uncovered.isEmpty()) { // Otherwise this node had only lagged.
                 // Storage's last word may be from before the notice.
                 config.clock().sleep(TakeoverFence.CHANGES_LAST);
@@ -170,11 +171,17 @@ final class Succession {
         settled = true;
     }
 
+    /** A restored cluster has no warehouse to lose before its takeover. */
+    private OptionalLong laterHolder() {
+        boolean tookOver = Takeover.isRecorded(store.rows(), store.restoredAtMillis());
+        return tookOver || store.restoredAtMillis() == 0 ? fence.laterHolder(tookOver) : OptionalLong.empty();
+    }
+
     /**
      * The missing rows that would say that the gap covers this cluster's successors. Release 60f72f1d lists none. Once its notice is
      * deleted, its takeover shows only in that a warehouse which this cluster held is another's.
      */
-    private List<byte[]> uncovered(List<String> replacements, OptionalLong otherHolder) {
+    private List<byte[]> uncovered(List<String> replacements, OptionalLong laterHolder) {
         List<byte[]> rows = new ArrayList<>();
         if (!replacements.isEmpty()) {
             rows.add(Gap.prefix()
@@ -183,13 +190,8 @@ final class Succession {
                     .text(String.join("", replacements))
                     .pack());
         }
-        if (store.restoredAtMillis() == 0 || Takeover.isRecorded(store.rows(), store.restoredAtMillis())) {
-            otherHolder.ifPresent(holder -> rows.add(Gap.prefix()
-                    .tag('o')
-                    .fixed(cluster.getAsLong())
-                    .fixed(holder)
-                    .pack()));
-        }
+        laterHolder.ifPresent(holder -> rows.add(
+                Gap.prefix().tag('o').fixed(cluster.getAsLong()).fixed(holder).pack()));
         rows.removeIf(row -> number(row) != 0);
         return rows;
     }

@@ -50,6 +50,9 @@ final class TakeoverFence implements Restore.Clusters {
     /** For each cluster, a list that gains a line whenever it is replaced. A notice names only the last, and may be deleted. */
     private static final String SUCCESSORS = "successors/";
 
+    /** For each cluster, the holder that it first saw, or itself if there was none. */
+    private static final String FIRST_HOLDER = "first-holder/";
+
     private static final Pattern CLUSTER = Pattern.compile("\\p{XDigit}{16}");
     private static final Duration LOOK_WAIT = Duration.ofSeconds(2);
     /** For how long storage's word lets a voter confirm changes. */
@@ -210,11 +213,26 @@ final class TakeoverFence implements Restore.Clusters {
         return listedSuccessorsIn(storage, DataDirectory.name(cluster.getAsLong()));
     }
 
-    /** Asks storage for the other cluster that took the warehouse over last, if one did. */
-    OptionalLong otherHolder() {
-        return storage.readNumber(HOLDER).stream()
-                .filter(holder -> holder != cluster.getAsLong())
-                .findAny();
+    /**
+     * Asks storage for another cluster that has taken the warehouse over during this one's life. A holder that was there
+     * before has replaced nothing of it.
+     *
+     * @param tookOver whether this cluster has, so that any other holder came later
+     */
+    OptionalLong laterHolder(boolean tookOver) {
+        long own = cluster.getAsLong();
+        long holder = storage.readNumber(HOLDER).orElse(own);
+        long earlier = tookOver ? own : firstHolder(holder);
+        return holder == own || holder == earlier ? OptionalLong.empty() : OptionalLong.of(holder);
+    }
+
+    private long firstHolder(long present) {
+        String name = FIRST_HOLDER + DataDirectory.name(cluster.getAsLong());
+        OptionalLong noted = storage.readNumber(name);
+        if (noted.isEmpty()) {
+            storage.write(name, Longs.toByteArray(present));
+        }
+        return noted.orElse(present);
     }
 
     /** While a location does not answer, the last word stands, unless another has worse news. */

@@ -42,6 +42,23 @@ class TroubledStartsTest {
     }
 
     @Test
+    void aLogThatHasLostTheNameOfItsManifestIsSetAside() throws IOException {
+        try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
+            cluster.write("n1", "row");
+            cluster.stop("n1");
+            cluster.awaitReady().write("n2", "later");
+
+            // A start that hears no good replica in time moves nothing, and leaves this file behind.
+            for (int start = 0; start < 10 && !cluster.ids().contains("n1"); start++) {
+                Files.deleteIfExists(cluster.directory("n1").resolve("raft/log/CURRENT"));
+                cluster.awaitReady().startOrHalt("n1");
+            }
+
+            assertThat(cluster.directory("n1")).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    @Test
     void aWriteThatFailsWhileTheLogOpensSetsNothingAside() throws IOException {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             cluster.write("n1", "row");

@@ -37,6 +37,10 @@ record Archive(MarkStore storage, String cluster) {
                 .toList();
     }
 
+    boolean isRegistered() {
+        return storage.read(CLUSTERS + cluster) != null;
+    }
+
     void register() {
         storage.write(CLUSTERS + cluster, new byte[0]);
     }

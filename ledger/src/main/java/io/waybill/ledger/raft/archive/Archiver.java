@@ -10,6 +10,7 @@ import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Takeover;
+import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
 import io.waybill.ledger.raft.engine.ApplyLag;
@@ -97,6 +98,11 @@ public final class Archiver implements AutoCloseable {
         this.applyLag = applyLag;
         this.watermark = new Watermark(config.patience());
         this.receipts = new Receipts(config.marks(), config.self().id());
+    }
+
+    /** Whether a cluster has begun its archive in this storage. */
+    public static boolean hasBegunIn(MarkStore storage, long cluster) {
+        return new Archive(storage, DataDirectory.name(cluster)).isRegistered();
     }
 
     /** @param isReplaced asks storage whether the cluster with an id has been fenced for good */

@@ -11,6 +11,8 @@ import com.google.common.primitives.Longs;
 import io.waybill.ledger.raft.LogSyncs;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.store.BackgroundWrites;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -84,6 +86,8 @@ final class DiskLog extends RocksDBLogStorage {
     /** JRaft takes a block that it cannot read for the end of the log, or of its changes of members. */
     @Override
     public boolean init(LogStorageOptions options) {
+        // Without this file, a failed open leaves a new, empty database, which would pass for the intact log.
+        boolean existed = Files.exists(Path.of(path, "CURRENT"));
         if (super.init(options)) {
             if (wasReadWhole(options)) {
                 return true;
@@ -91,7 +95,7 @@ final class DiskLog extends RocksDBLogStorage {
             shutdown();
         }
         checkState(
-                !isIntact(),
+                !(existed && isIntact()),
                 "Cannot read or write the log in %s, though its files are intact. The lines logged before say why",
                 path);
         return false;
