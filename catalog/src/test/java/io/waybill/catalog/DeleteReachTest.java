@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rewrite takes rows out of a delete's reach, whichever of the two lands first. The table starts with ids 1 to 10. */
 class DeleteReachTest {
@@ -88,6 +90,7 @@ class DeleteReachTest {
     @ParameterizedTest
     @ValueSource(ints = {2, 3})
     void aMergeOnReadUpdateMovesRowsToo(int format) {
+        delete(3);
         table.updateProperties().set("format-version", "" + format).commit();
         DataFile updated = file(evolve());
         table.newRowDelta()
@@ -133,10 +136,75 @@ class DeleteReachTest {
         assertThat(deletesOf(own)).hasSize(1);
     }
 
-    /** PyIceberg overwrites so. */
     @Test
-    void noDeleteMissesRowsThatWereDeletedAndInsertedAgain() {
-        table.newDelete().deleteFile(old).commit();
+    void anInsertInALaterSpecStopsNoRunningSinkThoughTheirBoundsOverlap() {
+        delete(7);
+        DataFile inserted = file(evolve(), 0, 11);
+        table.newAppend().appendFile(inserted).commit();
+        delete(8);
+        DataFile compacted = file(TestCatalog.SPEC);
+        rewrite(table, table.currentSnapshot(), old, compacted).commit();
+        rewrite(table, table.currentSnapshot(), inserted, file(table.spec(), 0, 11))
+                .commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        catalog.failOver();
+
+        delete(9);
+
+        assertThat(deletesOf(compacted)).hasSize(1);
+    }
+
+    /** A sink deletes by position when a key comes twice in one checkpoint. */
+    @Test
+    void aSinksOwnPositionDeletesMoveNoRows() {
+        delete(7);
+        table.newAppend().appendFile(file(evolve(), 0, 11)).commit();
+        DataFile own = file(TestCatalog.SPEC, 21, 30);
+        table.newRowDelta()
+                .addRows(own)
+                .addDeletes(catalog.newDeletes(own, false, 2))
+                .commit();
+
+        delete(8);
+
+        assertThat(deletesOf(old))
+                .filteredOn(it -> it.content() == FileContent.EQUALITY_DELETES)
+                .hasSize(2);
+    }
+
+    @Test
+    @ExpectedToFail("Bounds do not tell an insert of the sink's keys from one of other keys")
+    void noDeleteMissesAKeyThatWasInsertedInALaterSpec() {
+        delete(3);
+        DataFile inserted = file(evolve(), 6, 8);
+        table.newAppend().appendFile(inserted).commit();
+
+        assertDeleteIsRefusedOrReaches(inserted);
+    }
+
+    @Test
+    @ExpectedToFail("Once rows have left a spec, bounds are all that says where they went")
+    void anInsertOfOtherKeysStopsNoSinkAfterAnUnrelatedDelete() {
+        DataFile unrelated = file(table.spec(), 21, 30);
+        table.newAppend().appendFile(unrelated).commit();
+        delete(7);
+        table.newAppend().appendFile(file(evolve(), 0, 11)).commit();
+        table.newDelete().deleteFile(unrelated).commit();
+
+        delete(8);
+
+        assertThat(deletesOf(old)).hasSize(2);
+    }
+
+    /** PyIceberg overwrites so. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noDeleteMissesRowsThatWereDeletedAndInsertedAgain(boolean byPosition) {
+        delete(3);
+        (byPosition
+                        ? table.newRowDelta().addDeletes(catalog.newDeletes(old, false, 2))
+                        : table.newDelete().deleteFile(old))
+                .commit();
         DataFile moved = file(evolve());
         table.newAppend().appendFile(moved).commit();
 
@@ -145,8 +213,9 @@ class DeleteReachTest {
 
     @Test
     void aDeleteOfMovedRowsIsRefusedThoughNoSnapshotShowsTheMoveAnyMore() {
+        delete(3);
         DataFile moved = file(evolve());
-        rewrite(table, start, old, moved).commit();
+        rewrite(table, table.currentSnapshot(), old, moved).commit();
         rewrite(table, table.currentSnapshot(), moved, file(table.spec())).commit();
         table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
         catalog.failOver();
@@ -185,6 +254,7 @@ class DeleteReachTest {
 
     @Test
     void noDeleteMissesRowsThatADynamicOverwriteMoved() {
+        delete(3);
         table.updateSpec().removeField("part").commit();
         DataFile moved = file(table.spec());
         table.newReplacePartitions().addFile(moved).commit();
@@ -194,6 +264,7 @@ class DeleteReachTest {
 
     @Test
     void noDeleteMissesRowsThatAReplaceMoved() {
+        delete(3);
         TableMetadata before = catalog.load("t");
         PartitionSpec finer = PartitionSpec.builderFor(before.schema())
                 .identity("part")
@@ -210,10 +281,15 @@ class DeleteReachTest {
     }
 
     /** A move that an earlier release landed lacks the same record. */
-    @Test
-    void noDeleteMissesRowsThatMovedBeforeARegister() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noDeleteMissesRowsThatMovedBeforeARegister(boolean byRewrite) {
+        delete(3);
         DataFile moved = file(evolve());
-        rewrite(table, start, old, moved).commit();
+        (byRewrite
+                        ? rewrite(table, table.currentSnapshot(), old, moved)
+                        : table.newAppend().appendFile(moved))
+                .commit();
         ObjectNode last = (ObjectNode) TestCatalog.json(catalog.send(Operation.UNREGISTER_TABLE, "t", ""));
         TestCatalog.metadata(catalog.send(
                 Operation.REGISTER_TABLE,

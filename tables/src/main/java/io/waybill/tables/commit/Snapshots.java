@@ -23,6 +23,7 @@ import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.IntactSpecs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,6 +87,9 @@ public final class Snapshots {
                 .forEach(file -> Footprint.addFile(draft, file));
         Footprint.addFile(draft, snapshot.manifestList());
         DefinitionsInUse.note(draft, snapshot, list);
+        if (snapshot.parentId() == null) {
+            IntactSpecs.removeAllButDefault(draft);
+        }
         FileGuard.admit(draft, snapshot, files.added, files.removed, files.partitions);
         manifests.parents().advance(draft.lineage(), new Listed(draft.receipt(), snapshot, list));
         for (Manifest manifest : list) {

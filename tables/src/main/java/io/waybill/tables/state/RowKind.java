@@ -71,6 +71,8 @@ public enum RowKind {
     FORMER_TYPES('T'),
     /** By partition spec: that a rewrite has moved rows out of it, where its equality deletes miss them. */
     LEFT_SPEC('M'),
+    /** By partition spec: that it is one of the {@link IntactSpecs}. */
+    INTACT_SPEC('I'),
     /** By an area's hash, or with no name for all: that files there may be spelled otherwise than its directories. */
     RESPELLED('N'),
     /** The id of the principal that created it. */
