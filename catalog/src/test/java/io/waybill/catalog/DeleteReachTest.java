@@ -118,6 +118,17 @@ class DeleteReachTest {
     }
 
     @Test
+    void rowsThatNeverWereInItsSpecStopNoSink() {
+        DataFile other = file(evolve());
+        table.newAppend().appendFile(other).commit();
+        rewrite(table, table.currentSnapshot(), other, file(table.spec())).commit();
+
+        delete(7);
+
+        assertThat(deletesOf(old)).hasSize(1);
+    }
+
+    @Test
     void rowsInALaterSpecStopNoSinkOfOtherKeys() {
         table.newAppend().appendFile(file(evolve(), 11, 20)).commit();
 

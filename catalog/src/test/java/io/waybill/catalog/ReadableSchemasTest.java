@@ -219,6 +219,22 @@ class ReadableSchemasTest extends OnOneTable {
         assertThatThrownBy(table.updateSchema().allowIncompatibleChanges().requireColumn("v")::commit)
                 .hasMessageContaining("Column v of an encrypted table");
         assertLands(replace("long"));
+
+        table.refresh();
+        table.updateSchema().deleteColumn("v").commit();
+        assertLands(replace("string"));
+    }
+
+    @Test
+    @ExpectedToFail("The catalog cannot read encrypted files, nor tell that no job is writing any")
+    void anIdleEncryptedTableMayBeReplacedWithOtherTypes() {
+        assertLands(retype("int", _ -> {}));
+        table.updateProperties()
+                .set("format-version", "3")
+                .set("encryption.key-id", "master")
+                .commit();
+
+        assertLands(replace("string"));
     }
 
     @Test

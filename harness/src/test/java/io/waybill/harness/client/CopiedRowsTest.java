@@ -3,10 +3,13 @@ package io.waybill.harness.client;
 import static io.waybill.catalog.IdBounds.ids;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Lake;
+import java.time.Duration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.ValidationException;
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy-on-write update of id 2 copies a file of ids 1 to 3, while a sink deletes another id by equality. */
@@ -69,6 +73,40 @@ class CopiedRowsTest extends OnACluster {
     }
 
     @Test
+    void aDeleteCountsFromItsLandingThoughItsFilesAreOlder() {
+        Transaction slow = stock.loadTable(name).newTransaction();
+        deletion(slow.table(), 1).commit();
+
+        assertCopyIsRefusedAfter(slow::commitTransaction);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDeleteOnABranchCountsFromItsPublication(boolean isLastChange) {
+        observed.manageSnapshots().createBranch("audit").commit();
+        deletion(observed, 1).toBranch("audit").commit();
+
+        assertCopyIsRefusedAfter(() -> {
+            observed.manageSnapshots().fastForwardBranch("main", "audit").commit();
+            if (!isLastChange) {
+                observed.updateProperties().set("comment", "published").commit();
+            }
+        });
+    }
+
+    @Test
+    @ExpectedToFail("Only main has a log of its moves")
+    void soDoesOneThatIsPublishedToAnotherBranch() {
+        observed.manageSnapshots().createBranch("audit").createBranch("side").commit();
+        deletion(observed, 1).toBranch("audit").commit();
+        copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
+        OverwriteFiles update = update(stock.loadTable(name)).toBranch("side");
+        observed.manageSnapshots().fastForwardBranch("side", "audit").commit();
+
+        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+    }
+
+    @Test
     void aStockClientCopiesTheRowsThatAnEarlierDeleteHasLeft() {
         delete(1);
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
@@ -96,6 +134,69 @@ class CopiedRowsTest extends OnACluster {
         copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
 
         assertThatThrownBy(update(read)::commit).hasMessageContaining("found new delete");
+    }
+
+    @Test
+    @ExpectedToFail("Its request is that of a statement which copied the file's rows")
+    void aStockOverwriteWithFreshRowsLandsBesideADelete() {
+        OverwriteFiles reload = stock.loadTable(name)
+                .newOverwrite()
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .addFile(copy);
+        delete(1);
+
+        reload.commit();
+
+        Lake.assertHolds(observed, copy);
+    }
+
+    @Test
+    @ExpectedToFail("Its request does not say which deletes its first try saw")
+    void aRetriedStockTransactionRewritesAFileWhoseDeletesItSaw() {
+        delete(1);
+        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
+        Transaction transaction = stock.loadTable(name).newTransaction();
+        transaction.newAppend().commit();
+        update(transaction.table()).commit();
+        observed.newAppend().commit();
+
+        transaction.commitTransaction();
+
+        Lake.assertHolds(observed, copy);
+    }
+
+    @Test
+    void ourClientLandsBothOfThose() {
+        delete(1);
+        Transaction transaction = client().loadTable(name).newTransaction();
+        transaction.newAppend().commit();
+        update(transaction.table()).commit();
+        observed.newAppend().commit();
+        transaction.commitTransaction();
+        Lake.assertHolds(observed, copy);
+
+        DataFile fresh = Lake.describe(observed).withMetrics(ids(1, 3)).build();
+        OverwriteFiles reload = client().loadTable(name)
+                .newOverwrite()
+                .overwriteByRowFilter(Expressions.alwaysTrue())
+                .addFile(fresh);
+        delete(2);
+        reload.commit();
+        Lake.assertHolds(observed, fresh);
+    }
+
+    private void assertCopyIsRefusedAfter(Runnable delete) {
+        copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
+        OverwriteFiles update = update(stock.loadTable(name));
+        // Storage dates files by a coarse clock.
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        delete.run();
+
+        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+
+        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
+        update(stock.loadTable(name)).commit();
+        Lake.assertHolds(observed, copy);
     }
 
     private Runnable prepare(Route route) {
@@ -134,13 +235,16 @@ class CopiedRowsTest extends OnACluster {
     }
 
     private void delete(long id) {
-        observed.newRowDelta()
+        deletion(observed, id).commit();
+    }
+
+    private RowDelta deletion(Table table, long id) {
+        return table.newRowDelta()
                 .addDeletes(FileMetadata.deleteFileBuilder(observed.spec())
                         .ofEqualityDeletes(1)
                         .withPath(Lake.write(observed))
                         .withFileSizeInBytes(1)
                         .withMetrics(ids(id, id))
-                        .build())
-                .commit();
+                        .build());
     }
 }

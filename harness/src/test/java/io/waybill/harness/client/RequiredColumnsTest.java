@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.catalog.Lake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column becomes required while writers and old snapshots hold rows without a value for it. */
 class RequiredColumnsTest extends OnACluster {
@@ -173,6 +175,45 @@ class RequiredColumnsTest extends OnACluster {
         replace(REQUIRED);
 
         assertRefused(() -> append(file));
+    }
+
+    /** Parquet's Java writer leaves a chunk's statistics out if its bounds are long. */
+    @Test
+    void longTextsAreJudgedByTheirPagesCounts() {
+        NestedField text = optional(1, "price", Types.StringType.get());
+        replace(text);
+        String longText = "a".repeat(5_000);
+        DataFile with = write(FileFormat.PARQUET, longText);
+        DataFile without = writeAll(FileFormat.PARQUET, Arrays.asList(longText, null));
+        replace(text.asRequired());
+
+        assertRefused(() -> append(without));
+        append(with);
+        assertHolds(observed, with);
+    }
+
+    @Test
+    @ExpectedToFail("Avro counts no nulls, and the catalog reads no rows")
+    void aStaleAvroFileLandsIfItHasValues() {
+        DataFile file = write(FileFormat.AVRO, 5);
+        requireInPlace();
+
+        append(file);
+
+        assertHolds(observed, file);
+    }
+
+    /** Trino's ORC files call a fixed column binary. */
+    @Test
+    @ExpectedToFail("A footer does not show the lengths of binary values")
+    void binaryValuesOfTheRightLengthLandInAColumnThatBecameFixed() {
+        replace(optional(1, "price", Types.BinaryType.get()));
+        DataFile file = write(FileFormat.ORC, ByteBuffer.wrap(new byte[2]));
+        replace(optional(1, "price", Types.FixedType.ofLength(2)));
+
+        append(file);
+
+        assertHolds(observed, file);
     }
 
     /** A Spark stream keeps its first schema, and loads the table for each batch. */
@@ -360,15 +401,21 @@ class RequiredColumnsTest extends OnACluster {
     }
 
     private DataFile write(FileFormat format, Object price) {
+        return writeAll(format, Collections.singletonList(price));
+    }
+
+    private DataFile writeAll(FileFormat format, List<?> prices) {
         var file = observed.io().newOutputFile(format.addExtension(observed.location() + "/data/" + UUID.randomUUID()));
         var writer = new GenericFileWriterFactory.Builder(observed)
                 .dataFileFormat(format)
                 .build()
                 .newDataWriter(observed.encryption().encrypt(file), observed.spec(), null);
         try (writer) {
-            GenericRecord row = GenericRecord.create(observed.schema());
-            row.setField("price", price);
-            writer.write(row);
+            for (Object price : prices) {
+                GenericRecord row = GenericRecord.create(observed.schema());
+                row.setField("price", price);
+                writer.write(row);
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -29,10 +29,15 @@ final class StrandedDeletes {
     private final Set<Integer> intactSpecs = new HashSet<>();
 
     /** For a snapshot that lands unless this throws. */
-    void refuse(TableMetadata table, Snapshot added, int defaultSpec) {
+    void refuse(TableMetadata table, Snapshot added, TableMetadata after) {
         requireTogether(table, added);
+        int defaultSpec = after.defaultSpecId();
+        boolean isNewest = defaultSpec == Collections.max(after.specsById().keySet());
         if (added.parentId() == null) {
             intactSpecs.retainAll(Set.of(defaultSpec));
+            if (isNewest) {
+                intactSpecs.add(defaultSpec);
+            }
         }
         if (DataOperations.APPEND.equals(added.operation()) || DataOperations.REPLACE.equals(added.operation())) {
             return;
@@ -43,9 +48,7 @@ final class StrandedDeletes {
         for (DeleteFile deletes : added.addedDeleteFiles(io)) {
             int spec = deletes.specId();
             boolean byKey = deletes.content() == FileContent.EQUALITY_DELETES;
-            if (byKey
-                    && spec == defaultSpec
-                    && spec == Collections.max(table.specsById().keySet())) {
+            if (byKey && spec == defaultSpec && isNewest) {
                 intactSpecs.add(spec);
             } else if (written.isEmpty() ? !byKey : !written.equals(Set.of(spec))) {
                 intactSpecs.remove(spec);

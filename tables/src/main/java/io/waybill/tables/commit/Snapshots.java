@@ -89,6 +89,7 @@ public final class Snapshots {
         DefinitionsInUse.note(draft, snapshot, list);
         if (snapshot.parentId() == null) {
             IntactSpecs.removeAllButDefault(draft);
+            IntactSpecs.addIfNewest(draft, draft.definition().metadata().defaultSpecId());
         }
         FileGuard.admit(draft, snapshot, files.added, files.removed, files.partitions);
         manifests.parents().advance(draft.lineage(), new Listed(draft.receipt(), snapshot, list));

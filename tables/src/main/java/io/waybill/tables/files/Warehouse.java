@@ -332,7 +332,7 @@ public final class Warehouse {
         return sizeOf(location).isPresent();
     }
 
-    private OptionalLong sizeOf(String location) {
+    public OptionalLong sizeOf(String location) {
         requireInside(location);
         CriticalSection.leave();
         try {

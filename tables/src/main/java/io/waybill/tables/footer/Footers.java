@@ -85,7 +85,8 @@ public final class Footers {
             byte[] last = warehouse.readEnd(path, END_BYTES);
             End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
             if (ParquetFooter.ends(last)) {
-                return ParquetFooter.read(end);
+                return ParquetFooter.read(
+                        end, new PageIndexes(end, () -> warehouse.sizeOf(path).orElseThrow()));
             }
             return OrcFooter.ends(last) ? OrcFooter.read(end) : AvroHeader.read(AvroFile.fetch(path, warehouse));
         } catch (StorageException e) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
@@ -43,6 +44,7 @@ final class ParquetFooter {
     private static final short KEY_VALUES = FileMetaData._Fields.KEY_VALUE_METADATA.getThriftFieldId();
 
     private final TCompactProtocol footer;
+    private final PageIndexes pages;
     private final Footer.Builder columns = new Footer.Builder();
     private final List<OptionalColumn> optional = new ArrayList<>();
     private int leaves;
@@ -53,15 +55,16 @@ final class ParquetFooter {
      */
     private record OptionalColumn(int index, int firstLeaf, int endLeaf, int level) {}
 
-    private ParquetFooter(TCompactProtocol footer) {
+    private ParquetFooter(TCompactProtocol footer, PageIndexes pages) {
         this.footer = footer;
+        this.pages = pages;
     }
 
     static boolean ends(byte[] last) {
         return new String(last, ISO_8859_1).endsWith(MAGIC);
     }
 
-    static Footer read(Footers.End end) throws IOException {
+    static Footer read(Footers.End end, PageIndexes pages) throws IOException {
         byte[] trailer = end.read(TRAILER_BYTES);
         int length = ByteBuffer.wrap(trailer).order(LITTLE_ENDIAN).getInt(trailer.length - TRAILER_BYTES);
         byte[] bytes = end.read(Math.addExact(length, TRAILER_BYTES));
@@ -71,7 +74,7 @@ final class ParquetFooter {
         }
         try {
             var footer = new TIOStreamTransport(new ByteArrayInputStream(bytes, start, length));
-            return new ParquetFooter(new TCompactProtocol(footer, length, length)).parse();
+            return new ParquetFooter(new TCompactProtocol(footer, length, length), pages).parse();
         } catch (TException e) {
             throw new IOException(e);
         }
@@ -93,7 +96,7 @@ final class ParquetFooter {
             }
             for (OptionalColumn column : optional) {
                 if (rows.getColumns().subList(column.firstLeaf, column.endLeaf).stream()
-                        .noneMatch(chunk -> rulesOut(column.level, chunk.getMeta_data()))) {
+                        .noneMatch(chunk -> rulesOut(column.level, chunk))) {
                     columns.setNullable(column.index, true);
                 }
             }
@@ -117,17 +120,20 @@ final class ParquetFooter {
     }
 
     /** A count of nulls takes in every level of a nested column. Only a histogram tells them apart. */
-    private static boolean rulesOut(int level, @Nullable ColumnMetaData chunk) {
+    private boolean rulesOut(int level, ColumnChunk stored) {
+        ColumnMetaData chunk = stored.getMeta_data();
         if (chunk == null) {
             return false;
         }
         Statistics counts = chunk.getStatistics();
         SizeStatistics sizes = chunk.getSize_statistics();
         return chunk.getNum_values() == 0
-                || (counts != null && counts.isSetNull_count() && counts.getNull_count() == 0)
                 || (sizes != null
                         && level < sizes.getDefinition_level_histogramSize()
-                        && sizes.getDefinition_level_histogram().get(level) == 0);
+                        && sizes.getDefinition_level_histogram().get(level) == 0)
+                || (counts != null && counts.isSetNull_count()
+                        ? counts.getNull_count() == 0
+                        : pages.ruleOutNullsIn(stored));
     }
 
     /** @param level the definition level of a value for which the group is there */

@@ -1,8 +1,9 @@
 package io.waybill.tables.state;
 
 /**
- * The partition specs that have lost no rows since a sink last deleted in them as the table's newest. What a later spec
- * holds was then inserted there, and not moved. A spec is intact only on record, so one whose past went unseen is not.
+ * The partition specs that have lost no rows since they were the table's newest, at its first snapshot or at a sink's
+ * delete. What a later spec holds was then inserted there, and not moved. A spec is intact only on record, so one whose
+ * past went unseen is not.
  */
 public final class IntactSpecs {
     private IntactSpecs() {}
@@ -15,6 +16,7 @@ public final class IntactSpecs {
     public static void addIfNewest(Draft draft, int spec) {
         var table = draft.definition().metadata();
         if (spec == table.defaultSpecId()
+                && table.spec().isPartitioned()
                 && table.specs().stream().allMatch(it -> it.specId() <= spec)
                 && !contain(draft, spec)) {
             draft.lineage().rows().put(key(draft, spec), new byte[0]);

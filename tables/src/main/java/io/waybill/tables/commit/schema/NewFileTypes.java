@@ -67,7 +67,10 @@ public final class NewFileTypes {
             refuseAny(paths.get(), footer -> misread(footer, lost, table));
         }
         if (!required.isEmpty()) {
-            refuseAny(dataPaths.get(), footer -> RequiredValues.unfilled(footer, required, table));
+            refuseAny(
+                    dataPaths.get(),
+                    footer -> RequiredValues.unfilled(footer, required, table)
+                            .map(how -> how + ". To restore a sink, first make the column optional"));
         }
     }
 

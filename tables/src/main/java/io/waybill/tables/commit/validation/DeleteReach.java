@@ -165,7 +165,8 @@ public final class DeleteReach {
                 throw Refusal.failedValidation(
                         "Equality deletes of partition spec %d may miss rows that are now in another spec."
                                         .formatted(spec)
-                                + " First rewrite the other specs' files with output-spec-id=" + spec);
+                                + " Undo the change of spec, and rewrite the other specs' files with output-spec-id="
+                                + spec);
             }
         }
     }

@@ -11,14 +11,16 @@ import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
+import io.waybill.tables.state.Arrivals;
 import io.waybill.tables.state.Definition;
-import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
@@ -71,7 +73,7 @@ public final class UnseenDeletes {
      * An overwrite looks only for equality deletes of the rows that its filter matches. It cannot have seen one that was
      * committed after any of its own files was written. Both times are storage's, so no two clocks need agree.
      */
-    public void requireNoneAfterItsFiles(Lineage lineage) {
+    public void requireNoneAfterItsFiles(Draft draft) {
         if (delta.snapshot().is(DataOperations.REPLACE)) {
             return;
         }
@@ -84,13 +86,13 @@ public final class UnseenDeletes {
         // Manifests that only their own library decodes prove nothing.
         for (FileEntry deletes : Refusal.orNone(
                 () -> newestOf(FileEntry::deletesByEquality, seen + 1).stream().toList())) {
-            SnapshotInfo deleter = lineage.snapshot(deletes.snapshotId());
-            long deletedAt = writtenAt(deleter == null ? deletes.path() : deleter.manifestList())
-                    .orElse(Long.MIN_VALUE);
-            List<FileEntry> copies =
-                    delta.added().stream().limit(MAX_DATED_FILES).toList();
-            if (manifests.warehouse().parallel().map(copies, it -> writtenAt(it.path())).stream()
-                    .flatMap(Optional::stream)
+            SnapshotInfo deleter = draft.lineage().snapshot(deletes.snapshotId());
+            // A delete may land long after its own files were written.
+            Stream<String> witnesses = deleter == null
+                    ? Stream.of(deletes.path())
+                    : Stream.concat(Stream.of(deleter.manifestList()), Arrivals.filesOf(deleter.id(), draft));
+            long deletedAt = timesOf(witnesses).max(Long::compare).orElse(Long.MIN_VALUE);
+            if (timesOf(delta.added().stream().limit(MAX_DATED_FILES).map(FileEntry::path))
                     .anyMatch(copiedAt -> copiedAt < deletedAt)) {
                 throw Refusal.failedValidation(
                         "Cannot commit, found new delete for replaced data files: %s is newer than the files that replace them. Write the rows again"
@@ -162,6 +164,11 @@ public final class UnseenDeletes {
                             files.add(file);
                         }));
         return files;
+    }
+
+    private Stream<Long> timesOf(Stream<String> files) {
+        return manifests.warehouse().parallel().map(files.toList(), this::writtenAt).stream()
+                .flatMap(Optional::stream);
     }
 
     private Optional<Long> writtenAt(String location) {
