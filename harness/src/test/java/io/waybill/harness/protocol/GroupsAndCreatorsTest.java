@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JOSEException;
+import io.waybill.catalog.Lake;
 import io.waybill.harness.protocol.Rest.Answer;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -179,7 +180,12 @@ class GroupsAndCreatorsTest {
                     .isEqualTo(403);
             assertThat(transaction(rest, setting, setting).status()).isEqualTo(403);
             table.refresh();
-            assertThat(transaction(rest, Commit.appendTo(table).body(), setting).status())
+            assertThat(transaction(
+                                    rest,
+                                    Commit.appendTo(table, Lake.fileWithColumns(table))
+                                            .body(),
+                                    setting)
+                            .status())
                     .isEqualTo(204);
         }
         assertThat(Commit.historyOf(table)).hasSize(3);
