@@ -9,6 +9,19 @@ A model's own checker later found nothing wrong in 204,512 commits of that set-u
 
 **Cause.** The reports that were examined came from the generator. A real fault among the others would not have been seen.
 
-**Suggested fix, not tried.** Repeat the whole run, and give its record to both checkers.
+**Fix of the check.** It took every snapshot behind a window for expired. It now reads the whole history through Waybill's client, and requires the window to show its newest part.
+A window no longer excuses a refusal of that client.
 
-**Test.** None. It is a missing measurement, which needs a machine to itself.
+**Runs.** Three nodes with TLS, authentication and the archive shared a quiet 32-core machine with the generator. Tables were managed, with a window of 10. Each run had 0.3 of the peak with slow blobs for 35 s,
+and the first node was killed for 5 s. The builds took turns.
+
+| Build | Commits timed in each | Broken promises | Retrying workers that gave up | Commit p50, ms | p99 | Elections |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0e4cfe57 | About 36,100 | 0, 0, 0 | 0, 0, 0 | 260, 248, 247 | 894, 815, 796 | 0, 0, 0 |
+| bb33c1df | The same | 0, 0, 0 | 0, 0, 0 | 258, 250, 255 | 894, 829, 1,030 | 1, 0, 1 |
+
+Every refusal had a rival change as its cause. The clients with Iceberg's default retries had no proxy and knew only the killed node, so about 140 of their operations failed in each run.
+
+**Left.** The whole peak, which needs several machines, and vended keys. The retention was the default, so the catalog expired nothing.
+
+**Test.** `BenchTest.noticesASnapshotThatIsLostBehindTheWindowOfAManagedTable`, which fails with the earlier check.

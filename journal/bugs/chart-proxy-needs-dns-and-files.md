@@ -1,6 +1,6 @@
 # The chart's proxy stopped with DNS, and could fail to start
 
-Both came with the fix of BR15, and no release had them.
+These came with the fix of BR15, and no release had them.
 
 ## An outage of DNS
 
@@ -16,3 +16,13 @@ Both came with the fix of BR15, and no release had them.
 - **Cause:** a fixed number of connections needed 32,128 files, and HAProxy exits if it cannot have them.
 - **Fix:** `fd-hard-limit` caps what it asks for, and it makes do with less.
 - **Test:** `ChartAsProcessesTest`, which failed there.
+
+## A reload
+
+**Open,** rank 3.
+
+- **Found by** `v2-python`.
+- **Showed:** over five reloads, 4 of 4,193 and 26 of 10,245 requests got 503. Without reloads, none of 11,507 did.
+- **Likely cause:** with `init-addr none`, the new process accepts before it knows any address.
+- **Not tried:** a file of the servers' state. `init-addr libc` would hold up the start while DNS is down.
+- **Test:** `ChartValuesTest.theProxyKnowsItsAddressesBeforeItAccepts` is expected to fail. It reads only the configuration.

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the Helm chart makes of its values, where only Kubernetes itself would act on the result. */
 class ChartValuesTest {
@@ -115,6 +116,12 @@ class ChartValuesTest {
     void theProxyKeepsItsAddressesThroughAnOutageOfDns() throws Exception {
         assertThat(render("{}").proxyConfig())
                 .contains("hold timeout 24d", "hold refused 24d", "hold nx 24d", "hold other 24d");
+    }
+
+    @Test
+    @ExpectedToFail("After a reload it answers 503 until DNS has answered")
+    void theProxyKnowsItsAddressesBeforeItAccepts() throws Exception {
+        assertThat(render("{}").proxyConfig()).doesNotContain("init-addr none");
     }
 
     private Chart render(String values) throws Exception {
