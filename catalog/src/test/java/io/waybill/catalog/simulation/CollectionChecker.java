@@ -1,9 +1,11 @@
 package io.waybill.catalog.simulation;
 
 import static io.waybill.catalog.simulation.Promise.EXACT_COLLECTION;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.common.hash.Hashing;
 import io.waybill.catalog.Catalog;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.simulation.Truth.Made;
@@ -111,14 +113,25 @@ final class CollectionChecker {
         return !table.metadata().propertyAsBoolean(Managed.PROPERTY, false)
                 || reachedBy(versions, 0, Long.MAX_VALUE).stream().anyMatch(world.lake::wasEverLost)
                 || (world.log.start() > 0
-                        && world.attempts.stream()
-                                .anyMatch(it ->
-                                        it.intents.getFirst() instanceof Intent.Unregister || dropsWithoutPurge(it)))
+                        && (world.attempts.stream().anyMatch(it -> it.intents.getFirst() instanceof Intent.Unregister)
+                                || wasNotedByADrop(table)))
                 || truth.since(0).stream()
                         .flatMap(Truth.State::all)
                         .filter(other -> other.id() != table.id() && seen.add(other))
                         .anyMatch(other -> isIn(table, other.metadata().location() + "/")
                                 || world.lake.reachedBy(other).stream().anyMatch(file -> isIn(table, file)));
+    }
+
+    /** Only the notice shows which table a drop met, if that failed or a restore has undone it. */
+    private boolean wasNotedByADrop(Version table) {
+        return world.attempts.stream().anyMatch(CollectionChecker::dropsWithoutPurge)
+                && (hasNotice(table.metadata().uuid(), "uuid")
+                        || hasNotice(table.metadata().location(), "within"));
+    }
+
+    private boolean hasNotice(String subject, String kind) {
+        return world.lake.exists("%s/_waybill/departures/%s-%s"
+                .formatted(World.WAREHOUSE, Hashing.murmur3_128().hashString(subject, UTF_8), kind));
     }
 
     private static boolean dropsWithoutPurge(Attempt attempt) {

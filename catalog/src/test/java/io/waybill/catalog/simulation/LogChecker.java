@@ -24,18 +24,21 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
 
 /** Checks each step of the log: it does exactly what one attempt asked, or nothing that a client would notice. */
 final class LogChecker implements Truth.Listener {
     private final World world;
+    private final Truth truth;
     private final DeletionChecker deletions;
     private final WriteChecker writes;
     private final PositionChecker positions;
 
     LogChecker(World world, Truth truth, DeletionChecker deletions) {
         this.world = world;
+        this.truth = truth;
         this.deletions = deletions;
         this.writes = new WriteChecker(world);
         this.positions = new PositionChecker(world, truth, writes);
@@ -251,7 +254,7 @@ final class LogChecker implements Truth.Listener {
         }
     }
 
-    /** A snapshot goes only if it was expired, or if the table came back without some of its files. */
+    /** A snapshot goes only if it was expired, or if the table came back without some of its files and that loss was accepted. */
     private void checkExpiry(Version old, Version table, Attempt attempt) {
         if (old == null || old.equals(table)) {
             return;
@@ -265,10 +268,22 @@ final class LogChecker implements Truth.Listener {
             boolean broken = world.lake.missingFrom(old).isPresent();
             world.coverage.add(broken ? "broken snapshots expired" : "snapshots expired");
             SAVED.check(
-                    broken || table.metadata().propertyAsBoolean(Retention.ENABLED, false),
+                    (broken && mayHaveConsent(table)) || table.metadata().propertyAsBoolean(Retention.ENABLED, false),
                     "%s lost snapshots",
                     table.name());
         }
+    }
+
+    /** Whether an accept, or a register that accepts losses, was sent for any name that a table has had. */
+    private boolean mayHaveConsent(Version table) {
+        return Stream.concat(Stream.of(table), truth.since(0).stream().flatMap(Truth.State::all))
+                .filter(version -> version.id() == table.id())
+                .map(Version::name)
+                .distinct()
+                .anyMatch(name -> world.accepted.contains(name)
+                        || world.attempts.stream()
+                                .anyMatch(it -> it.intents.getFirst() instanceof Intent.Register register
+                                        && register.name().equals(name)));
     }
 
     /** A rollback of main that sends no retention keeps main's. Any other ref becomes what was sent. */

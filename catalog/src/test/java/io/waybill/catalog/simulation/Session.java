@@ -40,6 +40,7 @@ final class Session {
             return cluster.send(Requests.read(operation, name, client), seen -> checker.loaded(name, sentAt, seen));
         });
         if (reply.status() == 422 && Json.of(reply).toString().contains("give up the older snapshots")) {
+            world.accepted.add(name);
             Request accept = Requests.of(Operation.ACCEPT_TABLE, name, "", caller(true, null));
             untilFinal(List.of(name), () -> cluster.send(accept, _ -> {}));
             return load(name, operation);

@@ -5,6 +5,7 @@ import com.google.common.collect.TreeMultiset;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +37,10 @@ final class World {
     final Planner planner;
     final History history = new History();
     final List<Attempt> attempts = new ArrayList<>();
+
+    /** The names for which a client has accepted a loss of history. */
+    final Set<String> accepted = new HashSet<>();
+
     final List<Run> runs = new ArrayList<>();
 
     /** For each list and manifest that a stock client has written, the id of its snapshot. */
