@@ -1,6 +1,6 @@
 # Python's `add_files` took another table's field ids
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, in a search for mistakes like [this one](python-copy-swaps-columns.md).
+- **Found by** a model, at 58e5e88c, in a search for mistakes like [this one](python-copy-swaps-columns.md).
 - **Showed:** two columns were swapped, and a filter for either value found no row.
 - **Cause:** PyIceberg takes a file's bounds by the columns' names, and readers go by the file's ids.
 - **Fix:** [A correction](../correcting-pyiceberg.md) raises `ValueError` for such a file, by the rule that writes use for rows.

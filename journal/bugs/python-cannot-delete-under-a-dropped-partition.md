@@ -1,6 +1,6 @@
 # Python cannot delete from a file whose partition column was dropped
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, in a search for wrong results.
+- **Found by** a model, at 58e5e88c, in a search for wrong results.
 - **Showed:** `TypeError: scale does not match unknown`, before any commit.
 - **Cause:** PyIceberg types an old spec's partitions by the current schema when it writes a manifest.
 - **Open:** no fix was tried. The manifest's writer needs the source's type from an older schema.

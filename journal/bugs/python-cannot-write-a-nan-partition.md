@@ -1,6 +1,6 @@
 # Python cannot write to a partition of NaN
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, in a search for wrong results.
+- **Found by** a model, at 58e5e88c, in a search for wrong results.
 - **Showed:** `ZeroDivisionError`, before any commit.
 - **Cause:** PyIceberg finds a partition's rows by equality, and so finds none.
 - **Open:** no fix was tried. It would replace `_determine_partitions`.

@@ -1,6 +1,6 @@
 # Python found no rows by an imported partition that it did not select
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, in a search for mistakes like [this one](python-nulls-imported-partitions.md).
+- **Found by** a model, at 58e5e88c, in a search for mistakes like [this one](python-nulls-imported-partitions.md).
 - **Showed:** `scan("hr = 7", ("id",))` returned nothing from a file of that partition that lacks the column `hr`.
 - **Cause:** only selected columns were filled from the partition, so the filter saw null.
 - **Fix:** [A correction](../correcting-pyiceberg.md) supplies every identity source that the file lacks.

@@ -1,6 +1,6 @@
 # A Python scan skipped an equality delete that applied
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, in a search for mistakes like [this one](python-revives-upserted-rows.md).
+- **Found by** a model, at 58e5e88c, in a search for mistakes like [this one](python-revives-upserted-rows.md).
 - **Showed:** a delete by `id` carried `kg` 9, and the row that it removed had `kg` 5. A scan for `kg = 5` passed over the delete.
 - **Cause:** PyIceberg prunes a delete file by the metrics of all its columns, though only its keys decide what it removes.
 - **Fix:** [A correction](../correcting-pyiceberg.md) prunes by the keys alone. The scan then meets PyIceberg's refusal of equality deletes.

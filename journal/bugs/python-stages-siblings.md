@@ -1,6 +1,6 @@
 # No snapshot of a staged Python overwrite held its result
 
-- **Found by** the fixer `f-python`, a model, at 58e5e88c, from a lead of the tester `t2-engines`, also a model.
+- **Found by** a model, at 58e5e88c, from a lead of the tester `t2-engines`, also a model.
 - **Showed:** after an overwrite or upsert with `branch=None`, the last snapshot had the old rows beside the new.
 - **Cause:** PyIceberg builds each snapshot of the call on main.
 - **Fix:** within one call, each staged snapshot is the parent of the next. Separate calls still start from main.
