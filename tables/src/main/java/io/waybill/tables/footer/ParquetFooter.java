@@ -131,7 +131,7 @@ final class ParquetFooter {
                 || (sizes != null
                         && level < sizes.getDefinition_level_histogramSize()
                         && sizes.getDefinition_level_histogram().get(level) == 0)
-                || (counts != null && counts.isSetNull_count()
+                || ((counts != null && counts.isSetNull_count())
                         ? counts.getNull_count() == 0
                         : pages.ruleOutNullsIn(stored));
     }
