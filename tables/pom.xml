@@ -49,6 +49,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- For ORC footers in LZO. -->
+    <dependency>
+      <groupId>io.airlift</groupId>
+      <artifactId>aircompressor</artifactId>
+    </dependency>
     <!-- Codecs that a writer may choose for its manifests. -->
     <dependency>
       <groupId>com.github.luben</groupId>

@@ -1,20 +1,25 @@
 package io.waybill.harness.protocol;
 
 import static io.waybill.harness.protocol.SecureCluster.ADMIN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.data.GenericFileWriterFactory;
@@ -29,6 +34,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whether the catalog tells the data files of Iceberg's own writers from their delete files. */
 class AppendersFilesTest {
@@ -98,5 +104,56 @@ class AppendersFilesTest {
                     .hasMessageContaining("adds the delete file");
         }
         assertThat(admin.loadTable(name).snapshots()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"none", "zlib", "snappy", "lzo", "lz4", "zstd"})
+    void anAppenderAddsOrcOfEveryCodec(String codec) throws IOException {
+        TableIdentifier name = TableIdentifier.of("n", codec);
+        // ORC compresses a footer only if that shortens it.
+        Schema wide = new Schema(IntStream.rangeClosed(1, 50)
+                .mapToObj(id -> Types.NestedField.optional(id, "c" + id, Types.LongType.get()))
+                .toList());
+        admin.buildTable(name, wide)
+                .withProperty(TableProperties.ORC_COMPRESSION, codec)
+                .create();
+        Table table = appender.loadTable(name);
+
+        table.newAppend()
+                .appendFile(write(table, FileFormat.ORC, GenericRecord.create(wide)))
+                .commit();
+
+        assertThat(admin.loadTable(name).snapshots()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"ORC0", "PAR1"})
+    void anAppenderAddsAvroWhoseSyncMarkerEndsLikeAnotherFormat(String magic) throws IOException {
+        TableIdentifier name = TableIdentifier.of("n", magic);
+        admin.createTable(name, SCHEMA);
+        Table table = appender.loadTable(name);
+        DataFile file =
+                write(table, FileFormat.AVRO, GenericRecord.create(SCHEMA).copy("id", 1L));
+        Path path = Path.of(URI.create(file.location()).getPath());
+        String bytes = Files.readString(path, ISO_8859_1);
+        String marker = "-".repeat(12) + magic;
+        Files.writeString(path, bytes.replace(bytes.substring(bytes.length() - marker.length()), marker), ISO_8859_1);
+
+        table.newAppend().appendFile(file).commit();
+
+        assertThat(admin.loadTable(name).snapshots()).hasSize(1);
+    }
+
+    private static DataFile write(Table table, FileFormat format, Record row) throws IOException {
+        var file =
+                OutputFileFactory.builderFor(table, 0, 0).format(format).build().newOutputFile();
+        var rows = new GenericFileWriterFactory.Builder(table)
+                .dataFileFormat(format)
+                .build()
+                .newDataWriter(file, table.spec(), null);
+        try (rows) {
+            rows.write(row);
+        }
+        return rows.toDataFile();
     }
 }

@@ -108,6 +108,18 @@ class SignedAccessTest {
         assertThat(signs(loaded, fileIn(loaded))).isTrue();
     }
 
+    /** Spark's PURGE sends a plain drop, and then reads the table's manifests to find its files. */
+    @Test
+    @ExpectedToFail(value = "A drop ends a table's signatures at once", withExceptions = AssertionError.class)
+    void theEngineThatDropsATableCanStillReadItToPurgeIt() {
+        JsonNode loaded = create(writer);
+        checkState(signs(loaded, fileIn(loaded)));
+
+        succeed(writer.send("DELETE", tables + "/t", ""));
+
+        assertThat(signs(loaded, fileIn(loaded))).isTrue();
+    }
+
     @Test
     void aRenameIntoAClosedNamespaceEndsAQueryAndShowsItNoName() {
         JsonNode loaded = create(writer);

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
@@ -81,17 +82,28 @@ public final class Footers {
         if (!warehouse.checksDataFiles()) {
             return OPAQUE;
         }
+
+        // An Avro file ends with random bytes, which can look like another format's magic.
+        Footer footer = orOpaque(() -> readEnd(path));
+        return footer.isOpaque() ? orOpaque(() -> AvroHeader.read(AvroFile.fetch(path, warehouse))) : footer;
+    }
+
+    private Footer readEnd(String path) throws IOException {
+        byte[] last = warehouse.readEnd(path, END_BYTES);
+        End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
+        if (ParquetFooter.ends(last)) {
+            return ParquetFooter.read(
+                    end, new PageIndexes(end, () -> warehouse.sizeOf(path).orElseThrow()));
+        }
+        return OrcFooter.ends(last) ? OrcFooter.read(end) : OPAQUE;
+    }
+
+    private static Footer orOpaque(Callable<Footer> reader) {
         try {
-            byte[] last = warehouse.readEnd(path, END_BYTES);
-            End end = length -> length <= END_BYTES ? last : warehouse.readEnd(path, length);
-            if (ParquetFooter.ends(last)) {
-                return ParquetFooter.read(
-                        end, new PageIndexes(end, () -> warehouse.sizeOf(path).orElseThrow()));
-            }
-            return OrcFooter.ends(last) ? OrcFooter.read(end) : AvroHeader.read(AvroFile.fetch(path, warehouse));
+            return reader.call();
         } catch (StorageException e) {
             throw e;
-        } catch (IOException | RuntimeException | StackOverflowError _) {
+        } catch (Exception | StackOverflowError _) {
             return OPAQUE;
         }
     }

@@ -3,6 +3,7 @@ package io.waybill.tables.footer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.airlift.compress.lzo.LzoDecompressor;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.memory.Reservation;
 import java.io.ByteArrayInputStream;
@@ -34,6 +35,7 @@ final class OrcFooter {
 
     private static final int HEAP_BYTES_PER_MEMBER = 100;
     private static final int CHUNK_HEADER_BYTES = 3;
+    private static final int MAX_CHUNK_BYTES = 8 << 20;
     private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
 
     /** A message takes two bytes at least in a footer, and about a hundred once it is parsed. */
@@ -58,8 +60,7 @@ final class OrcFooter {
         var script = OrcProto.PostScript.parseFrom(Arrays.copyOfRange(last, last.length - trailer, last.length - 1));
         int length = Math.toIntExact(script.getFooterLength() + trailer);
         byte[] bytes = end.read(length);
-        byte[] footer = inflate(
-                Arrays.copyOfRange(bytes, bytes.length - length, bytes.length - trailer), script.getCompression());
+        byte[] footer = inflate(Arrays.copyOfRange(bytes, bytes.length - length, bytes.length - trailer), script);
         return new OrcFooter().parse(CodedInputStream.newInstance(footer));
     }
 
@@ -118,23 +119,30 @@ final class OrcFooter {
     }
 
     /** Each chunk starts with its length, doubled, and one more if it is not compressed. */
-    private static byte[] inflate(byte[] chunks, CompressionKind codec) throws IOException {
+    private static byte[] inflate(byte[] chunks, OrcProto.PostScript script) throws IOException {
+        CompressionKind codec = script.getCompression();
         if (codec == CompressionKind.NONE) {
             return chunks;
         }
+
+        // LZO has no stream, so its chunks share one buffer.
+        int room = codec == CompressionKind.LZO ? Math.clamp(script.getCompressionBlockSize(), 0, MAX_CHUNK_BYTES) : 0;
+        Reservation.take(room);
+        byte[] buffer = new byte[room];
+
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
         ByteArrayInputStream in = new ByteArrayInputStream(chunks);
         while (in.available() >= CHUNK_HEADER_BYTES) {
             int header = in.read() | (in.read() << 8) | (in.read() << 16);
             InputStream stored = new ByteArrayInputStream(in.readNBytes(header / 2));
-            try (InputStream chunk = header % 2 == 1 ? stored : decompress(stored, codec)) {
+            try (InputStream chunk = header % 2 == 1 ? stored : decompress(stored, codec, buffer)) {
                 whole.writeBytes(Warehouse.readBounded(chunk, "An ORC footer"));
             }
         }
         return whole.toByteArray();
     }
 
-    private static InputStream decompress(InputStream stored, CompressionKind codec) throws IOException {
+    private static InputStream decompress(InputStream stored, CompressionKind codec, byte[] buffer) throws IOException {
         return switch (codec) {
             case ZLIB -> {
                 DeflateParameters raw = new DeflateParameters();
@@ -144,6 +152,11 @@ final class OrcFooter {
             case SNAPPY -> new SnappyCompressorInputStream(stored, SNAPPY_WINDOW_BYTES);
             case ZSTD -> new ZstdCompressorInputStream(stored);
             case LZ4 -> new BlockLZ4CompressorInputStream(stored);
+            case LZO -> {
+                byte[] chunk = stored.readAllBytes();
+                int length = new LzoDecompressor().decompress(chunk, 0, chunk.length, buffer, 0, buffer.length);
+                yield new ByteArrayInputStream(buffer, 0, length);
+            }
             default -> throw new IOException("The codec is " + codec);
         };
     }
