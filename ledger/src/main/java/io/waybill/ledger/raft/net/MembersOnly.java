@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import io.waybill.ledger.raft.MachineClock;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -40,8 +41,14 @@ public final class MembersOnly extends ChannelInboundHandlerAdapter {
     private final Hosts hosts;
     private final Stopwatch sinceAdmitted;
 
+    /** The grace is for calls and replication, which run in real time. */
     MembersOnly(Hosts hosts) {
-        this(hosts, Ticker.systemTicker());
+        this(hosts, new Ticker() {
+            @Override
+            public long read() {
+                return MachineClock.REAL_TIME.nanoTime();
+            }
+        });
     }
 
     MembersOnly(Hosts hosts, Ticker ticker) {
