@@ -19,7 +19,7 @@
   None of the four was built.
 - **Tests:** `DeleteReachTest.anInsertInALaterSpecStopsNoRunningSinkThoughTheirBoundsOverlap` and `aSinksOwnPositionDeletesMoveNoRows` failed before. `rowsThatNeverWereInItsSpecStopNoSink` is back as it was.
   The tests of moves now begin with a sink's delete. The reference of `DifferentialTest` follows the same rule, so it is no independent judge of that rule.
-- **Cost:** one more kind of row in the store, which the last release ignores. A move that such a node lands during a rolling upgrade may leave the record standing.
+- **Cost:** one more kind of row in the store, which the last release ignores. So [no record is made](old-node-moves-rows-out-of-an-intact-spec.md) until an upgrade has ended.
 - **Open:** bounds do not tell which keys an insert has.
   - If it has a key that the sink later upserts, that key has two rows, as in the last release and on any catalog. The broader rule had refused that. See `noDeleteMissesAKeyThatWasInsertedInALaterSpec`.
   - Without the record, an insert of other keys still stops the sink. See `anInsertOfOtherKeysStopsNoSinkAfterAnUnrelatedDelete`.

@@ -1,12 +1,15 @@
 package io.waybill.catalog;
 
+import static io.waybill.tables.state.FormatRow.FIRST;
+import static io.waybill.tables.state.FormatRow.read;
+
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
-import io.waybill.ledger.Unpacker;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.state.FormatRow;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +25,7 @@ public final class ClusterFormat {
      */
     public static final long NEWEST = 3;
 
-    private static final long FIRST = 1;
-    private static final byte[] IN_FORCE = new Packer().tag('V').pack();
+    private static final byte[] IN_FORCE = FormatRow.key();
 
     private final Ledger ledger;
     private final String self;
@@ -77,9 +79,5 @@ public final class ClusterFormat {
 
     private static byte[] knownBy(String member) {
         return new Packer().tag('V').text(member).pack();
-    }
-
-    private static long read(byte @Nullable [] row) {
-        return row == null ? FIRST : new Unpacker(row).number();
     }
 }

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
+import io.waybill.ledger.Packer;
 import io.waybill.protocol.Checks;
+import io.waybill.tables.state.FormatRow;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -34,7 +38,7 @@ class DeleteReachTest {
     }
 
     private final TestCatalog catalog = new TestCatalog();
-    private final Table table = catalog.create("t", Map.of("waybill.rebase.enabled", "true"));
+    private Table table = catalog.create("t", Map.of("waybill.rebase.enabled", "true"));
     private final DataFile old = file(table.spec());
     private final Snapshot start = appendOld();
 
@@ -306,6 +310,22 @@ class DeleteReachTest {
                 Operation.REGISTER_TABLE,
                 "t",
                 last.retain("metadata-location").put("name", "t").toString()));
+
+        assertDeleteIsRefusedOrReaches(moved);
+    }
+
+    /** Release 60f72f1d takes no spec off the record, so its move leaves the same rows as an insert. */
+    @Test
+    void noDeleteMissesRowsThatAnOldNodeMovedDuringAnUpgrade() {
+        Edit mixed = new Edit.Put(FormatRow.key(), new Packer().number(2).pack());
+        catalog.ledger.propose(new Command(null, List.of(), List.of(mixed))).join();
+        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
+        table = catalog.create("t", Map.of());
+        table.newAppend().appendFile(file(table.spec())).commit();
+        delete(3);
+        DataFile moved = file(evolve());
+        table.newAppend().appendFile(moved).commit();
+        catalog.raiseFormat();
 
         assertDeleteIsRefusedOrReaches(moved);
     }

@@ -68,6 +68,26 @@ class StockRerunsTest extends OnOneTable {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "An overwrite that matched no rows is sent as an append too",
+            withExceptions = AssertionError.class)
+    void anOverwriteOfAppendedRowsIsNoRerunOfTheirAppend() {
+        land(run(append(one), append(two)));
+
+        assertCannotTell(commit(run(delete(one), append(file(table)))));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A delete of some of the appended rows is the same request",
+            withExceptions = AssertionError.class)
+    void aMergeThatOnlyInsertedIsDone() {
+        land(run(draft -> draft.newOverwrite().addFile(one)));
+
+        assertDone(run(rewrite(one)));
+    }
+
+    @Test
     void anOverwriteOfOtherRowsTooIsRefused() {
         land(run(append(one), append(two)));
 

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster requires the volume on which it has archived, and no other. */
 class ArchiveSealsTest {
@@ -47,10 +48,29 @@ class ArchiveSealsTest {
         }
         unmount();
         run("n1", FIRST, false);
-        Files.move(directory.resolve("archive"), directory.resolve("mount-point"));
-        Files.move(directory.resolve("volume"), directory.resolve("archive"));
+        mount();
 
         assertThatCode(() -> run("n2", FIRST, true)).doesNotThrowAnyException();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The node that archives takes an empty mount point for a new archive",
+            withExceptions = AssertionError.class)
+    void anUpgradedArchiverThatLacksTheVolumeDoesNotSealItsOwnDisk() throws IOException {
+        try (ArchiveLocation lastRelease = open()) {
+            ship(lastRelease, FIRST);
+        }
+        unmount();
+        run("n1", FIRST, true);
+        mount();
+
+        assertThatCode(() -> run("n2", FIRST, true)).doesNotThrowAnyException();
+    }
+
+    private void mount() throws IOException {
+        Files.move(directory.resolve("archive"), directory.resolve("mount-point"));
+        Files.move(directory.resolve("volume"), directory.resolve("archive"));
     }
 
     private void unmount() throws IOException {

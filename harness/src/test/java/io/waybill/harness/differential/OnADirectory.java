@@ -1,9 +1,12 @@
 package io.waybill.harness.differential;
 
+import static org.awaitility.Awaitility.await;
+
 import io.waybill.cli.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +21,10 @@ abstract class OnADirectory {
                 .config("warehouse", Files.createDirectory(dir.resolve("lake")).toString())
                 .brief()
                 .start();
+        // The rules for deletes need the newest cluster format, with which events begin too.
+        await().atMost(Duration.ofSeconds(50))
+                .ignoreExceptions()
+                .until(() -> cluster.admin().get("/v1/events").has("cursor"));
     }
 
     @AfterAll

@@ -6,6 +6,9 @@ package io.waybill.tables.state;
  * past went unseen is not.
  */
 public final class IntactSpecs {
+    /** Under an earlier cluster format, a node of release 60f72f1d could move rows and leave the record standing. */
+    private static final long SINCE_FORMAT = 3;
+
     private IntactSpecs() {}
 
     public static boolean contain(Draft draft, int spec) {
@@ -18,6 +21,7 @@ public final class IntactSpecs {
         if (spec == table.defaultSpecId()
                 && table.spec().isPartitioned()
                 && table.specs().stream().allMatch(it -> it.specId() <= spec)
+                && FormatRow.read(draft.lineage().rows().get(FormatRow.key())) >= SINCE_FORMAT
                 && !contain(draft, spec)) {
             draft.lineage().rows().put(key(draft, spec), new byte[0]);
         }
