@@ -40,3 +40,18 @@ With `no-merges` the rebase is as before, so the 30 ms at the median belong to t
 
 Nobody gave up, no promise broke and there was no election. No fix was measured by itself. This load hardly meets the paths that read more now: footers after a lost type, a drop's last file, and a stock expiry's search.
 The whole peak was not run.
+
+## Many tables, f14277df against 5b503e14
+
+These are the fixes of rank 2. The load is the same, cut to 40 s with 15 s of warm-up.
+
+| | f14277df | 5b503e14 |
+| --- | --- | --- |
+| Commit p50, ms | 213; 201; 201 | 206; 200; 202 |
+| Commit p99, ms | 765; 738; 752 | 752; 739; 738 |
+| Load p99, ms | 99; 88; 89 | 91; 87; 89 |
+| CPU for a commit and its load, ms | 5.35; 5.18; 5.17 | 5.46; 4.96; 5.20 |
+| Requests to storage for them | 5.25; 5.27; 5.28 | 5.28; 5.28; 5.29 |
+
+No cost shows, nobody gave up and no promise broke. On [a secured cluster with a kill](bugs/BR84-unchecked-peak.md), the median p99 went from 815 to 894 ms, with ranges that overlap.
+Neither load has PyIceberg's manifests, Flink's commits, the grant `append`, equality deletes or `auth.off`, where these fixes do most of their work. Each bug's page counts its extra requests and rows.
