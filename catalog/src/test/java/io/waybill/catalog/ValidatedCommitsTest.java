@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner runs the checks that come with a snapshot. Each commit here has read partition 0 and no other. */
 @Timeout(300)
@@ -64,6 +65,17 @@ class ValidatedCommitsTest {
         }
         assertReplaced();
         assertThat(table.currentSnapshot().addedDeleteFiles(catalog.io)).hasSize(1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only a listing dates the commit's files", withExceptions = AssertionError.class)
+    void aConflictOnAnOldTableIsCalledInvalidThoughStorageCannotList() {
+        create(2);
+        catalog.advance(Duration.ofHours(25));
+        ObjectNode commit = copyOnWrite();
+        DataFile rival = appendQuietly(0);
+
+        assertInvalid(send(commit), "Found conflicting files", rival);
     }
 
     @Test
