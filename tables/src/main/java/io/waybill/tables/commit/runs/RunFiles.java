@@ -61,15 +61,15 @@ record RunFiles(List<Long> extras) {
 
     /**
      * Whether only one of this run and a repeat appends. A rerun may find more or less to remove, but appends as before. One
-     * that changes no file loses nothing by being dropped.
+     * that changes no file loses nothing by being dropped, such as a client's question, whose one entry has no path.
      */
     boolean isOfAnotherKindThan(Addition repeat, List<Addition> request) {
         List<Addition> steps = stepsOf(repeat, request);
         return extras.contains(appends(steps) ? APPENDS_NOTHING : APPENDS)
                 && steps.stream()
                         .map(step -> step.files().get())
-                        .anyMatch(files ->
-                                !files.added().isEmpty() || !files.removed().isEmpty());
+                        .anyMatch(files -> !files.added().stream().allMatch(String::isEmpty)
+                                || !files.removed().isEmpty());
     }
 
     /** Whether the files are just those that some of the run's snapshots added, each in full. */
