@@ -352,6 +352,26 @@ class CleanUpStatusTest extends OnOneTable {
     }
 
     @Test
+    void whileStorageRefusesAnIdleBranchOnlyNewFilesGetTheirConflict() {
+        land(Prepared.append(table, file(table)));
+        call(Operation.APPEND, appendOf(live).put("branch", "idle"));
+        table.refresh();
+        String list = table.snapshot("idle").manifestListLocation();
+        long then = catalog.ledger.now();
+        catalog.advance(Duration.ofHours(26));
+        catalog.owner = catalog.newNodeThatLists(
+                catalog.ledger, it -> it.equals(live.location()) ? then : catalog.ledger.now());
+        catalog.unopenable.put(list, "InvalidObjectState");
+        List<Prepared> losers = List.of(Prepared.append(table, file(table)), Prepared.append(table, live));
+        call(Operation.APPEND, appendOf(file(table)));
+
+        assertThat(losers)
+                .map(it -> call(Operation.COMMIT_TABLE, it.request(), catalog.newKey(), false)
+                        .status())
+                .containsExactly(409, 503);
+    }
+
+    @Test
     void aFileThatOnlyATagHasHadForOverADay() {
         tagAndDelete(0);
         String again = Prepared.append(table, live).request().toString();

@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
@@ -17,10 +19,13 @@ import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -188,23 +193,80 @@ class ReaddedFilesTest extends OnOneTable {
         assertThat(call(Operation.APPEND, appendOf(readded)).status()).isEqualTo(200);
     }
 
-    @Test
-    void aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack() {
-        addAndDeleteBoth();
-        append();
-        List<String> doomed = new ArrayList<>();
-        table.expireSnapshots()
-                .expireOlderThan(Long.MAX_VALUE)
-                .deleteWith(doomed::add)
-                .commit();
+    @ParameterizedTest
+    @EnumSource
+    void aFileThatAnExpiryIsAboutToDeleteDoesNotComeBack(Exit exit) {
+        leaveBy(exit);
 
-        call(Operation.APPEND, appendOf(readded));
-        doomed.forEach(catalog.io::deleteFile);
+        assertItStaysOutDuring(expiry());
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesItIfTheCatalogsExpiryHasOvertakenThatOne(Exit exit) {
+        leaveBy(exit);
+
+        assertItStaysOutDuring(overtakenExpiry(() -> {}));
+    }
+
+    @Test
+    void aRolledBackFileStaysOutThoughItSharedAManifestWithLiveOnes() {
+        table.updateProperties()
+                .set(TableProperties.MANIFEST_MIN_MERGE_COUNT, "1")
+                .commit();
+        leaveBy(Exit.ROLLBACK);
+
+        assertItStaysOutDuring(expiry());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatATagKeepsMayComeBackAfterAnExpiry(boolean isRegistered) {
+        addAndDeleteBoth();
+        table.manageSnapshots()
+                .createTag("keep", table.currentSnapshot().parentId())
+                .commit();
+        append();
+        if (isRegistered) {
+            registerAgain();
+        }
+        expiry().commit();
+
+        assertThat(call(Operation.APPEND, appendOf(readded)).status()).isEqualTo(200);
+        assertThat(catalog.files).contains(readded.location());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHarmlessExpiryLandsThoughTheCatalogsOvertakesIt(boolean isTagged) {
+        addAndDeleteBoth();
+        if (isTagged) {
+            table.manageSnapshots()
+                    .createTag("keep", table.currentSnapshot().parentId())
+                    .commit();
+        }
+        append();
+
+        overtakenExpiry(() -> {}).commit();
 
         table.refresh();
-        assertThat(table.newScan().planFiles())
-                .map(task -> task.file().location())
-                .isSubsetOf(catalog.files);
+        assertThat(table.snapshots()).hasSize(isTagged ? 2 : 1);
+        assertThat(catalog.files.contains(dead.location())).isEqualTo(isTagged);
+    }
+
+    /** A fast append carries the manifest that marks the file as deleted, so the library finds that without its list. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anExpiryThatTheCatalogsOvertakesKeepsIt(boolean removersListIsGone) {
+        addAndDeleteBoth();
+        String list = table.currentSnapshot().manifestListLocation();
+        table.newFastAppend().appendFile(readded).commit();
+        append();
+
+        overtakenExpiry(removersListIsGone ? () -> catalog.io.deleteFile(list) : () -> {}, 2)
+                .commit();
+
+        assertThat(catalog.files).contains(readded.location());
     }
 
     @Test
@@ -258,6 +320,96 @@ class ReaddedFilesTest extends OnOneTable {
                 Map.of("library", IcebergBuild.fullVersion()),
                 request.toString().getBytes(UTF_8),
                 catalog.caller("expirer", null, null)));
+    }
+
+    /** How a file has left the snapshots that stay. */
+    enum Exit {
+        DELETE,
+        ROLLBACK,
+        REPLACE,
+        DROPPED_BRANCH,
+        NEVER_PUBLISHED,
+        DROPPED_TAG
+    }
+
+    private void leaveBy(Exit exit) {
+        readded = file(table);
+        append();
+        long before = table.currentSnapshot().snapshotId();
+        AppendFiles addition = table.newAppend().appendFile(readded);
+        switch (exit) {
+            case DELETE -> {
+                addition.commit();
+                table.newDelete().deleteFile(readded).commit();
+            }
+            case ROLLBACK -> {
+                addition.commit();
+                table.manageSnapshots().rollbackTo(before).commit();
+            }
+            case REPLACE -> {
+                addition.commit();
+                append();
+                expiry().commit();
+                TableOperations operations = ((BaseTable) table).operations();
+                TableMetadata base = operations.refresh();
+                operations.commit(
+                        base, TableMetadata.buildFrom(base).removeRef("main").build());
+            }
+            case DROPPED_BRANCH -> {
+                addition.toBranch("audit").commit();
+                table.manageSnapshots().removeBranch("audit").commit();
+            }
+            case NEVER_PUBLISHED -> addition.stageOnly().commit();
+            case DROPPED_TAG -> {
+                addition.commit();
+                table.manageSnapshots()
+                        .createTag("keep", table.currentSnapshot().snapshotId())
+                        .commit();
+                table.newDelete().deleteFile(readded).commit();
+                append();
+                // From a client that deletes nothing, so that no file is noted yet.
+                land(Prepared.of(
+                        table,
+                        draft -> draft.expireSnapshots()
+                                .expireOlderThan(Long.MAX_VALUE)
+                                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                                .commit()));
+                table.manageSnapshots().removeTag("keep").commit();
+                return;
+            }
+        }
+        append();
+    }
+
+    private void assertItStaysOutDuring(ExpireSnapshots expiry) {
+        List<String> doomed = new ArrayList<>();
+        expiry.deleteWith(doomed::add).commit();
+
+        assertThat(doomed).contains(readded.location());
+        assertThat(TestCatalog.text(call(Operation.APPEND, appendOf(readded)))).contains("may be deleting");
+    }
+
+    private ExpireSnapshots overtakenExpiry(Runnable afterTheCatalogs) {
+        return overtakenExpiry(afterTheCatalogs, 1);
+    }
+
+    private ExpireSnapshots overtakenExpiry(Runnable afterTheCatalogs, int retained) {
+        table.updateProperties()
+                .set("waybill.expire.enabled", "true")
+                .set(TableProperties.MAX_SNAPSHOT_AGE_MS, "60000")
+                .set(TableProperties.MIN_SNAPSHOTS_TO_KEEP, "" + retained)
+                .commit();
+        catalog.advance(Duration.ofMinutes(2));
+        AtomicBoolean isFirstTry = new AtomicBoolean(true);
+        Runnable rival = () -> {
+            if (isFirstTry.getAndSet(false)) {
+                catalog.owner.sweep(_ -> true);
+                afterTheCatalogs.run();
+            }
+        };
+        return TestOperations.around(catalog, NAME.name(), rival, () -> {})
+                .expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE);
     }
 
     private void addAndDeleteBoth() {

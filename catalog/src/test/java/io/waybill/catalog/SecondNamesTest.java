@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No commit gives a file a second name, since an engine's expiry would take it for another file and delete it. */
 class SecondNamesTest extends OnOneTable {
@@ -196,7 +195,6 @@ class SecondNamesTest extends OnOneTable {
 
     /** Spark's add_files chooses the spelling itself, so its user cannot give the first name. */
     @Test
-    @ExpectedToFail(value = "The refusal offers only the first name", withExceptions = AssertionError.class)
     void aWriterThatCannotRespellADeletedFileIsToldToCopyIt() {
         addAndDelete(file);
 

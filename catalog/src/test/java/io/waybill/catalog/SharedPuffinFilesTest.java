@@ -6,9 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
-import com.google.common.reflect.Reflection;
 import java.time.Duration;
-import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.ExpireSnapshots;
@@ -16,8 +14,6 @@ import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
-import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.BeforeEach;
@@ -284,18 +280,7 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     private Table around(Runnable beforeCommit, Runnable afterCommit) {
-        TestOperations real = new TestOperations(catalog, NAME.name(), "slow");
-        return new BaseTable(
-                Reflection.newProxy(TableOperations.class, (_, method, arguments) -> {
-                    if (!method.getName().equals("commit")) {
-                        return method.invoke(real, arguments);
-                    }
-                    beforeCommit.run();
-                    real.commit((TableMetadata) arguments[0], (TableMetadata) arguments[1]);
-                    afterCommit.run();
-                    return null;
-                }),
-                NAME.name());
+        return TestOperations.around(catalog, NAME.name(), beforeCommit, afterCommit);
     }
 
     private void assertVectorsExist() {

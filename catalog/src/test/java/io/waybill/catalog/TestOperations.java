@@ -2,10 +2,14 @@ package io.waybill.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.reflect.Reflection;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.BaseTransaction;
 import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.CommitFailedException;
@@ -63,5 +67,21 @@ final class TestOperations extends Operations {
                 Map.of("library", IcebergBuild.fullVersion()),
                 body.getBytes(UTF_8),
                 catalog.caller(client, catalog.newKey(), null)));
+    }
+
+    /** A table that runs a step before and after each commit that it sends. */
+    static Table around(TestCatalog catalog, String name, Runnable beforeCommit, Runnable afterCommit) {
+        TestOperations real = new TestOperations(catalog, name, "slow");
+        return new BaseTable(
+                Reflection.newProxy(TableOperations.class, (_, method, arguments) -> {
+                    if (!method.getName().equals("commit")) {
+                        return method.invoke(real, arguments);
+                    }
+                    beforeCommit.run();
+                    real.commit((TableMetadata) arguments[0], (TableMetadata) arguments[1]);
+                    afterCommit.run();
+                    return null;
+                }),
+                name);
     }
 }

@@ -8,6 +8,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.CensusTaker;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Draft;
@@ -70,7 +71,13 @@ public final class Censuses {
     }
 
     void supply(Census.Missing missing) {
-        supply(missing.tableId(), missing.snapshotId(), missing.whole());
+        try {
+            supply(missing.tableId(), missing.snapshotId(), missing.whole());
+        } catch (StorageException e) {
+            if (!e.wasRefused() || !missing.isDispensable()) {
+                throw e;
+            }
+        }
     }
 
     /** Also those of the commit's other parents, since a new attempt for each would read all its files again. */

@@ -92,7 +92,7 @@ public final class SecondNames {
             String name = byIdentity.get(FileNames.identity(known));
             if (name != null && !name.equals(known)) {
                 found.set(Refusal.cannotTell(
-                        "%s is the file that the table has as %s. Use that name, or an expiry would delete the file"
+                        "%s is the file that the table has as %s. Use that name or add a copy, since an expiry would delete the file"
                                 .formatted(name, known)));
             }
         };

@@ -1,5 +1,7 @@
 package io.waybill.tables.commit;
 
+import io.waybill.ledger.Ledger;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,9 +28,17 @@ public record Addition(
      *
      * @param oldestMillis asks storage when the first of the added files was written. It gives 0 if that is not known
      */
-    public record Files(List<String> added, Set<String> removed, Supplier<Long> oldestMillis) {
+    public record Files(List<String> added, Set<String> removed, Once<Long> oldestMillis) {
+        /** Half of a note's life, which leaves the rest for the error of storage's clock. */
+        private static final Duration YOUNG = Ledger.KEY_LIFETIME.dividedBy(2);
+
         public Files(List<String> added, Set<String> removed) {
-            this(added, removed, () -> 0L);
+            this(added, removed, new Once<>(() -> 0L));
+        }
+
+        /** Whether any commit that has added one of them since it was written still has its notes. */
+        public boolean areYoung(long nowMillis) {
+            return oldestMillis.get() >= nowMillis - YOUNG.toMillis();
         }
     }
 }

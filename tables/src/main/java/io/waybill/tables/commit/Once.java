@@ -14,6 +14,10 @@ public final class Once<T> implements Supplier<T> {
         this.work = work;
     }
 
+    public boolean isDone() {
+        return value != null;
+    }
+
     @Override
     public T get() {
         if (refusal != null) {

@@ -459,6 +459,7 @@ public final class Draft {
                 .filter(key -> rows.get(key) != null)
                 .forEach(rows::delete);
         MissingParents.expire(lineage, landed);
+        ExpiredEntries.note(lineage, landed);
         lists.remove(
                 ListKind.SNAPSHOTS, landed.stream().map(Lineage.Landed::ordinal).toList());
         for (ListKind kind : List.of(ListKind.STATISTICS, ListKind.PARTITION_STATISTICS)) {

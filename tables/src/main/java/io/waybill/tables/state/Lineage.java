@@ -46,6 +46,11 @@ public final class Lineage {
         public Ancestry.Place place() {
             return new Ancestry.Place(line, serial);
         }
+
+        /** Whether it is known to be one. */
+        public boolean isAppend() {
+            return lastNonAppend != serial;
+        }
     }
 
     public Lineage(long tableId, Overlay rows) {

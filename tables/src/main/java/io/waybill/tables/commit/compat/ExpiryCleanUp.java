@@ -1,33 +1,71 @@
 package io.waybill.tables.commit.compat;
 
+import com.google.common.collect.Sets;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Once;
 import io.waybill.tables.commit.fileguard.DoomedFiles;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
+import io.waybill.tables.state.ExpiredEntries;
 import io.waybill.tables.state.Lineage;
+import io.waybill.tables.state.Lineage.Landed;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
-import org.jspecify.annotations.Nullable;
+import org.apache.iceberg.SnapshotRef;
 
 /**
- * The data files that an engine may delete once its expiry has landed: those that an expired snapshot, or its child,
- * removed. The expiry is refused if one of them is live under another name, and otherwise they become {@link DoomedFiles}.
+ * The data files that an engine may delete once its expiry has landed. Each file of an expired snapshot passes from child to
+ * child until one removes it, or stays, or has no child, as after a rollback or a replace. The expiry is refused if a file of the
+ * first or last kind is live under another name, and otherwise they become {@link DoomedFiles}.
  */
 public final class ExpiryCleanUp {
     private final Set<Long> expiring;
     private final Sender sender;
     private final EagerExpiry eager;
     private final LiveRemovals removals;
-    private @Nullable Once<Set<String>> files;
+
+    /** By the snapshots of the request that other expiries had removed at the time of reading. */
+    private final Map<List<Landed>, Once<Outlook>> outlooks = new HashMap<>();
+
+    /** @param overtakenToItsHarm whether those snapshots may have removed a file that is live */
+    private record Outlook(Set<String> files, boolean overtakenToItsHarm) {}
+
+    /** The newest, as many of each as are read. A file that left lately is the likeliest to come back. */
+    private static final class Sources {
+        final Deque<SnapshotInfo> removers = new ArrayDeque<>();
+        final SequencedMap<Long, SnapshotInfo> leaves = new LinkedHashMap<>();
+
+        void add(SnapshotInfo snapshot, Set<Long> expiring) {
+            boolean expires = expiring.contains(snapshot.id());
+            if (SparedSnapshot.mayRemoveFiles(snapshot) && (expires || expiring.contains(snapshot.parentId()))) {
+                removers.addLast(snapshot);
+            }
+            leaves.remove(snapshot.parentId());
+            if (expires) {
+                leaves.put(snapshot.id(), snapshot);
+            }
+            if (removers.size() > LiveRemovals.MAX_SNAPSHOTS) {
+                removers.removeFirst();
+            }
+            if (leaves.size() > LiveRemovals.MAX_SNAPSHOTS) {
+                leaves.pollFirstEntry();
+            }
+        }
+    }
 
     public ExpiryCleanUp(List<MetadataUpdate> updates, Sender sender, EagerExpiry eager, Manifests manifests) {
         this.expiring = sender.cleansUpByComparison() || sender.seesAllHistory()
@@ -39,29 +77,17 @@ public final class ExpiryCleanUp {
     }
 
     public void prepare(Draft table) {
-        var _ = files(table);
+        var _ = outlook(table);
     }
 
     /** @param draft before any update is applied */
     public void admit(Draft draft, SparedSnapshot sparing) {
-        if (sender.cleansUpBrokenChains() && !sparing.showsGap()) {
-            requireNotOvertaken(draft.lineage());
+        Outlook outlook = outlook(draft);
+        if (outlook.overtakenToItsHarm && !sparing.showsGap()) {
+            // The library then plans again without those snapshots, or throws and deletes nothing.
+            refuse(draft.lineage(), Refusal.conflict("Another expiry has removed some of these snapshots meanwhile"));
         }
-        DoomedFiles.note(draft, files(draft));
-    }
-
-    /**
-     * The library cleans up after every snapshot that has gone since it planned, and the catalog can no longer read or spare
-     * those. After a conflict it plans again without them, or throws and deletes nothing.
-     */
-    private void requireNotOvertaken(Lineage table) {
-        for (long id : expiring) {
-            Lineage.Landed landed = table.landed(id);
-            if (landed != null && !landed.retained() && landed.lastNonAppend() == landed.serial()) {
-                refuse(table, Refusal.conflict("Another expiry has removed snapshot " + id + " meanwhile"));
-                return;
-            }
-        }
+        DoomedFiles.note(draft, outlook.files);
     }
 
     /** Unless it is a transaction's, which has deleted its files already. A refusal would only keep their snapshots. */
@@ -75,22 +101,56 @@ public final class ExpiryCleanUp {
         }
     }
 
-    private Set<String> files(Draft table) {
+    private Outlook outlook(Draft table) {
         if (expiring.isEmpty() || table.isNew()) {
-            return Set.of();
+            return new Outlook(Set.of(), false);
         }
-        if (files == null) {
-            files = new Once<>(() -> read(table));
-        }
-        return files.get();
+        List<Landed> gone = expiring.stream()
+                .flatMap(id -> Stream.ofNullable(table.lineage().landed(id)))
+                .filter(it -> !it.retained())
+                .sorted(Comparator.comparingLong(Landed::serial))
+                .toList();
+        return outlooks.computeIfAbsent(gone, _ -> new Once<>(() -> read(table, gone)))
+                .get();
     }
 
-    private Set<String> read(Draft table) {
-        Set<String> removed = removals.dataFilesRemovedBy(newestRemovers(table));
-        if (sender.cleansUpByComparison() && !removed.isEmpty()) {
-            requireNoSecondName(table, removed);
+    private Outlook read(Draft table, List<Landed> gone) {
+        Sources sources = sources(table, gone);
+        List<SnapshotInfo> main = Stream.ofNullable(table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)))
+                .filter(head -> !expiring.contains(head.id()))
+                .toList();
+        Set<String> files = Sets.union(
+                removals.dataFilesRemovedBy(List.copyOf(sources.removers)),
+                removals.dataFilesOnlyIn(List.copyOf(sources.leaves.reversed().values()), main));
+        if (sender.cleansUpByComparison() && !files.isEmpty()) {
+            requireNoSecondName(table, files);
         }
-        return removed;
+        return new Outlook(files, sender.cleansUpBrokenChains() && mayHaveRemovedLiveFiles(table, gone));
+    }
+
+    /** The library cleans up after every snapshot that has gone since it planned, and none of those can be spared any more. */
+    private boolean mayHaveRemovedLiveFiles(Draft table, List<Landed> gone) {
+        List<Landed> suspects = gone.stream().filter(it -> !it.isAppend()).toList();
+        if (suspects.isEmpty()) {
+            return false;
+        }
+        List<SnapshotInfo> removers =
+                entriesOf(table, suspects).limit(LiveRemovals.MAX_SNAPSHOTS).toList();
+        // An older snapshot that stays is off main's chain, which makes the library look for live files.
+        Supplier<Stream<SnapshotInfo>> later = () -> table.list(ListKind.SNAPSHOTS)
+                .streamFrom(suspects.getFirst().ordinal())
+                .map(SnapshotInfo::of);
+        return removers.size() < suspects.size()
+                || later.get()
+                        .limit(1)
+                        .anyMatch(oldest -> removals.mayHarm(
+                                removers,
+                                SparedSnapshot.ends(table, oldest, expiring),
+                                () -> SparedSnapshot.removersAmong(later.get().skip(1))));
+    }
+
+    private static Stream<SnapshotInfo> entriesOf(Draft table, List<Landed> gone) {
+        return gone.stream().flatMap(it -> Stream.ofNullable(ExpiredEntries.find(table.lineage(), it)));
     }
 
     /** Both of the library's clean-ups compare names as text, so no {@link SparedSnapshot} would help. */
@@ -111,27 +171,22 @@ public final class ExpiryCleanUp {
                                         .formatted(file))));
     }
 
-    /** As many as are read. A file that was removed lately is the likeliest to come back. */
-    private List<SnapshotInfo> newestRemovers(Draft table) {
-        Deque<SnapshotInfo> removers = new ArrayDeque<>();
+    /** A child is seen only right after an expiring snapshot. To take its parent for a leaf errs on the safe side. */
+    private Sources sources(Draft table, List<Landed> gone) {
+        Sources sources = new Sources();
+        entriesOf(table, gone).forEach(it -> sources.add(it, expiring));
         Iterator<Entry> history = table.list(ListKind.SNAPSHOTS).streamFrom(0).iterator();
-        int left = expiring.size();
-        boolean followsOne = false;
+        int left = expiring.size() - gone.size();
+        boolean followsOne = !gone.isEmpty();
         while ((left > 0 || followsOne) && history.hasNext()) {
             Entry entry = history.next();
             boolean expires = expiring.contains(entry.snapshotId());
             if (expires || followsOne) {
-                SnapshotInfo snapshot = SnapshotInfo.of(entry);
-                if (SparedSnapshot.mayRemoveFiles(snapshot) && (expires || expiring.contains(snapshot.parentId()))) {
-                    removers.addLast(snapshot);
-                }
-                if (removers.size() > LiveRemovals.MAX_SNAPSHOTS) {
-                    removers.removeFirst();
-                }
+                sources.add(SnapshotInfo.of(entry), expiring);
             }
             left -= expires ? 1 : 0;
             followsOne = expires;
         }
-        return List.copyOf(removers);
+        return sources;
     }
 }

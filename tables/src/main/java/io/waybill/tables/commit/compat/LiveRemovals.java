@@ -1,6 +1,7 @@
 package io.waybill.tables.commit.compat;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 import static org.apache.iceberg.ManifestContent.DATA;
 import static org.apache.iceberg.ManifestContent.DELETES;
 
@@ -16,6 +17,7 @@ import io.waybill.tables.manifest.ManifestListReader;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.SnapshotInfo;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -68,25 +70,98 @@ final class LiveRemovals {
             List<SnapshotInfo> ends,
             Supplier<List<SnapshotInfo>> laterRemovers) {
         try {
-            List<Manifest> marking = markingManifests(removers);
-            Map<String, Integer> data = markedIn(only(DATA, marking), removers);
-            Map<String, Integer> deletes = markedIn(only(DELETES, marking), removers);
-            data.keySet().removeIf(isDead);
-            if (data.isEmpty() && deletes.isEmpty()) {
-                return Optional.empty();
-            }
-            List<Manifest> live = listedBy(ends, Manifest::hasLiveFiles);
-            List<Manifest> later = data.isEmpty() ? List.of() : markingManifests(laterRemovers.get());
-            return Streams.concat(
-                            find(data, only(DATA, live), FileEntry::isLive),
-                            find(data, only(DATA, later), it -> !it.isLive()),
-                            find(deletes, only(DELETES, live), FileEntry::isLive))
-                    .min(Integer::compare)
-                    .map(removers::get);
+            return search(removers, markingManifests(removers), isDead, ends, laterRemovers);
         } catch (CannotTell _) {
             int first = parallel.map(removers, it -> exists(it.manifestList())).indexOf(true);
             return first < 0 ? Optional.empty() : Optional.of(removers.get(first));
         }
+    }
+
+    /**
+     * The same question of removers that have expired. Their lists may be gone, but the library also acts on those of their
+     * manifests that the snapshots after them carry.
+     */
+    boolean mayHarm(List<SnapshotInfo> expired, List<SnapshotInfo> ends, Supplier<List<SnapshotInfo>> laterRemovers) {
+        try {
+            List<Manifest> marking = listedBy(
+                    Stream.concat(expired.stream(), ends.stream().limit(1)).toList(), marksFor(expired));
+            return search(expired, marking, _ -> false, ends, laterRemovers).isPresent();
+        } catch (CannotTell _) {
+            return true;
+        }
+    }
+
+    private Optional<SnapshotInfo> search(
+            List<SnapshotInfo> removers,
+            List<Manifest> marking,
+            Predicate<String> isDead,
+            List<SnapshotInfo> ends,
+            Supplier<List<SnapshotInfo>> laterRemovers) {
+        Map<String, Integer> data = markedIn(only(DATA, marking), removers);
+        Map<String, Integer> deletes = markedIn(only(DELETES, marking), removers);
+        data.keySet().removeIf(isDead);
+        if (data.isEmpty() && deletes.isEmpty()) {
+            return Optional.empty();
+        }
+        List<Manifest> live = listedBy(ends, Manifest::hasLiveFiles);
+        List<Manifest> later = data.isEmpty() ? List.of() : markingManifests(laterRemovers.get());
+        return Streams.concat(
+                        find(data, only(DATA, live), FileEntry::isLive),
+                        find(data, only(DATA, later), it -> !it.isLive()),
+                        find(deletes, only(DELETES, live), FileEntry::isLive))
+                .min(Integer::compare)
+                .map(removers::get);
+    }
+
+    /**
+     * The data files that some snapshots have and the heads lack, from the first snapshot on and as far as the limits allow. If
+     * the heads are past the limits, some of their files count too.
+     */
+    Set<String> dataFilesOnlyIn(List<SnapshotInfo> snapshots, List<SnapshotInfo> heads) {
+        List<Manifest> listed = liveDataManifests(snapshots);
+        List<Manifest> kept = listed.isEmpty() ? List.of() : liveDataManifests(heads);
+        Set<String> files = new HashSet<>();
+        liveFilesOfFirst(without(listed, kept), _ -> true).forEach(file -> {
+            if (files.add(file)) {
+                Reservation.take(BYTES_PER_PATH + file.length());
+            }
+        });
+        if (!files.isEmpty()) {
+            liveFilesOfFirst(without(kept, listed), files::contains).forEach(files::remove);
+        }
+        return files;
+    }
+
+    private List<Manifest> liveDataManifests(List<SnapshotInfo> snapshots) {
+        try {
+            return only(DATA, listedBy(snapshots, Manifest::hasLiveFiles));
+        } catch (CannotTell _) {
+            return List.of();
+        }
+    }
+
+    private Stream<String> liveFilesOfFirst(List<Manifest> listed, Predicate<String> wanted) {
+        List<Manifest> first = new ArrayList<>();
+        long bytes = 0;
+        long files = 0;
+        for (Manifest manifest : listed) {
+            bytes += manifest.length();
+            files += manifest.hasCounts() ? manifest.liveFiles() : 0;
+            if (first.size() == MAX_MANIFESTS || bytes > MAX_MANIFEST_BYTES || files > MAX_REMOVED_FILES) {
+                break;
+            }
+            first.add(manifest);
+        }
+        try {
+            return select(first, _ -> it -> it.isLive() && wanted.test(it.path()) ? it.path() : null);
+        } catch (CannotTell _) {
+            return Stream.empty();
+        }
+    }
+
+    private static List<Manifest> without(List<Manifest> listed, List<Manifest> others) {
+        Set<String> paths = others.stream().map(Manifest::path).collect(toSet());
+        return listed.stream().filter(it -> !paths.contains(it.path())).toList();
     }
 
     /** None if they are past the limits. */
@@ -145,9 +220,11 @@ final class LiveRemovals {
 
     /** Those in which some snapshots have themselves marked files as deleted. */
     private List<Manifest> markingManifests(List<SnapshotInfo> snapshots) {
-        return listedBy(
-                snapshots,
-                it -> it.hasDeletedFiles() && snapshots.stream().anyMatch(own -> own.id() == it.snapshotId()));
+        return listedBy(snapshots, marksFor(snapshots));
+    }
+
+    private static Predicate<Manifest> marksFor(List<SnapshotInfo> snapshots) {
+        return it -> it.hasDeletedFiles() && snapshots.stream().anyMatch(own -> own.id() == it.snapshotId());
     }
 
     /** Storage is asked, since a cache would hide that an expiry in a transaction has deleted a list. */

@@ -123,11 +123,7 @@ public final class SparedSnapshot {
         if (oldest == null) {
             return Optional.empty();
         }
-        Stream<SnapshotInfo> heads = table.refs().values().stream()
-                .filter(ref -> ref.isBranch() && !expiring.contains(ref.snapshotId()))
-                .flatMap(ref -> Stream.ofNullable(table.lineage().snapshot(ref.snapshotId())));
-        List<SnapshotInfo> ends =
-                Stream.concat(Stream.of(oldest), heads).distinct().toList();
+        List<SnapshotInfo> ends = ends(table, oldest, expiring);
         Predicate<String> isDead = knownToBeDead(table, expiring);
         Optional<SnapshotInfo> risky = removals.firstToHarm(
                 removers, isDead, ends, () -> removersAmong(kept.get().skip(1)));
@@ -138,11 +134,19 @@ public final class SparedSnapshot {
                 .or(() -> risky);
     }
 
+    /** The oldest snapshot, and then the branches' heads that stay. */
+    static List<SnapshotInfo> ends(Draft table, SnapshotInfo oldest, Set<Long> expiring) {
+        Stream<SnapshotInfo> heads = table.refs().values().stream()
+                .filter(ref -> ref.isBranch() && !expiring.contains(ref.snapshotId()))
+                .flatMap(ref -> Stream.ofNullable(table.lineage().snapshot(ref.snapshotId())));
+        return Stream.concat(Stream.of(oldest), heads).distinct().toList();
+    }
+
     /** The guard's notes save reading a busy table. They may miss what a register brought, which all has one version. */
     static Predicate<String> knownToBeDead(Draft table, Set<Long> expiring) {
         List<Entry> first =
                 table.list(ListKind.SNAPSHOTS).streamFrom(0).limit(2).toList();
-        return first.getFirst().isOfSameVersion(first.getLast())
+        return first.isEmpty() || first.getFirst().isOfSameVersion(first.getLast())
                 ? _ -> false
                 : file -> FileGuard.wasLastRemovedBy(table.lineage(), expiring, file);
     }
@@ -153,7 +157,7 @@ public final class SparedSnapshot {
     }
 
     /** The first that may remove files, and one more than are read. */
-    private static List<SnapshotInfo> removersAmong(Stream<SnapshotInfo> snapshots) {
+    static List<SnapshotInfo> removersAmong(Stream<SnapshotInfo> snapshots) {
         return snapshots
                 .filter(SparedSnapshot::mayRemoveFiles)
                 .limit(LiveRemovals.MAX_SNAPSHOTS + 1)

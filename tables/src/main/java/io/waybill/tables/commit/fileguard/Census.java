@@ -15,6 +15,7 @@ import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.Superseded;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,12 +67,23 @@ public record Census(
         private final long tableId;
         private final long snapshotId;
         private final boolean whole;
+        private transient BooleanSupplier isDispensable = () -> false;
 
         Missing(long tableId, long snapshotId, boolean whole) {
             super(null, null, false, false);
             this.whole = whole;
             this.tableId = tableId;
             this.snapshotId = snapshotId;
+        }
+
+        Missing dispensableIf(BooleanSupplier condition) {
+            isDispensable = condition;
+            return this;
+        }
+
+        /** Whether the next attempt can do without it. This may ask storage. */
+        public boolean isDispensable() {
+            return isDispensable.getAsBoolean();
         }
 
         public long tableId() {

@@ -1,13 +1,19 @@
 package io.waybill.tables.commit.fileguard;
 
+import com.google.common.base.Suppliers;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage.Landed;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The data files that an engine may be deleting, since its expiry has just landed. It will not look at the table again, so
@@ -16,6 +22,9 @@ import java.util.Collection;
 public final class DoomedFiles {
     /** The catalog never hears that a clean-up has ended, or that its engine has left it out. */
     private static final Duration CLEAN_UP_TIME = Duration.ofHours(1);
+
+    /** Each may take a {@link Census}, for which the commit waits. */
+    private static final int MAX_HOLDERS = 16;
 
     private DoomedFiles() {}
 
@@ -31,18 +40,35 @@ public final class DoomedFiles {
         files.forEach(file -> rows.putNote(keyOf(draft, file).pack(), deadline));
     }
 
-    /** Refuses a draft that brings in such a file. */
+    /**
+     * Refuses a draft that brings in such a file, unless a ref still has it. Whenever the engine has looked or will look at
+     * the table, the file is then in use.
+     */
     public static void requireNoneIn(Draft draft) {
         if (!isPending(draft, keyOfTable(draft))) {
             return;
         }
+        Supplier<List<Long>> holders = Suppliers.memoize(() -> newestHeads(draft));
         for (String file : draft.restsOn()) {
-            if (isPending(draft, keyOf(draft, file))) {
+            if (isPending(draft, keyOf(draft, file))
+                    && holders.get().stream()
+                            .noneMatch(head -> FileGuard.isLive(draft.lineage(), head, file, draft.nowMillis()))) {
                 throw Refusal.cannotTell(
                         "An engine's expiry may be deleting %s. Add a copy under a new name, or wait an hour"
                                 .formatted(file));
             }
         }
+    }
+
+    private static List<Long> newestHeads(Draft draft) {
+        return draft.baseRefs().values().stream()
+                .flatMap(ref -> Stream.ofNullable(draft.lineage().landed(ref.snapshotId())))
+                .filter(Landed::retained)
+                .sorted(Comparator.comparingLong(Landed::serial).reversed())
+                .map(head -> head.receipt().snapshotId())
+                .distinct()
+                .limit(MAX_HOLDERS)
+                .toList();
     }
 
     private static boolean isPending(Draft draft, Packer key) {

@@ -177,6 +177,17 @@ public final class FileGuard {
         }
     }
 
+    /** Whether the snapshot with this id is sure to have a file. */
+    static boolean isLive(Lineage table, long headId, String file, long nowMillis) {
+        FileId id = FileId.of(file);
+        Census census = Census.of(table, headId, nowMillis);
+        Event last = new Branch(table, headId, census).fateOf(id, read(table, id));
+        return census.whole()
+                && last != null
+                && last.fate == Fate.ADDED
+                && table.rows().note(unseenRemovalsKey(table)) == null;
+    }
+
     /** The snapshot that has lately replaced a file by others, if the one with this id is known to have that change. */
     public static @Nullable Long rewriterOf(Lineage table, @Nullable Long headId, String file) {
         Event last = newest(table, headId, read(table, FileId.of(file)));

@@ -9,7 +9,6 @@ import io.waybill.tables.commit.fileguard.OtherBranches;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * instead unless the files are known not to be live.
  */
 public final class RefusalGuard {
-    /** Half of a note's life, which leaves the rest for the error of storage's clock. */
-    private static final Duration YOUNG = Ledger.KEY_LIFETIME.dividedBy(2);
-
     private final List<Addition> additions;
     private final List<String> statisticsFiles;
     private final boolean replacesTable;
@@ -80,7 +76,7 @@ public final class RefusalGuard {
                 requireNoneLive(table, head, files.added(), otherwise, ledger.now());
             }
             if (isConflict || followsConflict) {
-                OtherBranches.requireNoneHas(table, files.added(), shown, ledger);
+                OtherBranches.requireNoneHas(table, files, shown, ledger);
             } else if (!files.added().isEmpty()) {
                 requireInNoOlderSnapshot(table, files, otherwise, ledger);
             }
@@ -98,7 +94,7 @@ public final class RefusalGuard {
             FileGuard.requireAllNoted(table, otherwise, ledger);
         } catch (Refusal doubt) {
             // No bad or denied request is worth asking storage.
-            if (!otherwise.isFailedValidation() || files.oldestMillis().get() < ledger.now() - YOUNG.toMillis()) {
+            if (!otherwise.isFailedValidation() || !files.areYoung(ledger.now())) {
                 throw doubt;
             }
         }
