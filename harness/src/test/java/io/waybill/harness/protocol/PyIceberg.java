@@ -41,14 +41,14 @@ public final class PyIceberg implements AutoCloseable {
         process.destroy();
     }
 
-    private static String interpreter() throws IOException {
+    static String interpreter() throws IOException {
         Process environment = new ProcessBuilder("../python/environment")
                 .redirectError(Redirect.INHERIT)
                 .start();
         return environment.inputReader().readLine();
     }
 
-    private static String json(Object value) {
+    static String json(Object value) {
         return JsonUtil.mapper().valueToTree(value).toString();
     }
 }

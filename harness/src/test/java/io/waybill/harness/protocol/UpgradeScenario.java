@@ -291,7 +291,7 @@ abstract class UpgradeScenario {
         return cluster.uris().getFirst().toString();
     }
 
-    private static String adminCredential() {
+    static String adminCredential() {
         return "admin:" + SECRET;
     }
 
