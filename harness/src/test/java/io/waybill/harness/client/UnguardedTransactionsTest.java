@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.waybill.catalog.Lake;
+import io.waybill.client.CannotTellException;
 import io.waybill.client.Commit;
 import io.waybill.client.WaybillCatalog;
 import java.util.List;
@@ -17,7 +18,6 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.catalog.TableCommit;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Joint transactions and replacements have the guards that the client's other commits have. */
 class UnguardedTransactionsTest extends OnACluster {
@@ -107,16 +107,28 @@ class UnguardedTransactionsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A run that a replace discarded counts as rolled back",
-            withExceptions = AssertionError.class)
     void aLateRerunOfAnAppendAddsNothingToALaterReplacement() {
         append(41);
         replace(42);
 
-        var _ = catchThrowable(() -> append(41));
+        assertThat(catchThrowable(() -> append(41))).isInstanceOf(CannotTellException.class);
 
         assertThat(stock.loadTable(name).newScan().planFiles()).hasSize(1);
+    }
+
+    @Test
+    void runsAreMadeAgainInOrderOnceTheTableIsEmptied() {
+        append(41);
+        append(42);
+        append(43);
+        stock.newReplaceTableTransaction(name, Lake.SCHEMA, false).commitTransaction();
+        observed.refresh();
+
+        append(41);
+        append(42);
+        append(43);
+
+        assertThat(stock.loadTable(name).newScan().planFiles()).hasSize(3);
     }
 
     private void append(int number) {

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +107,19 @@ public final class Runs {
     /** Whether a later run of the same writer or query may have landed, on any branch or none. */
     public boolean hasSuccessor(Run run) {
         return run.rises() && highestNumber(run) > run.number();
+    }
+
+    /**
+     * Whether the branch's history began anew after all of a run's landings, as by a replace, and a later run of the same
+     * writer or query has landed since.
+     */
+    public boolean isReplaced(Run run, @Nullable Long headId) {
+        Predicate<Landing> predatesBranch =
+                it -> table.ancestry().backTo(headId, it.place().serial()) == null;
+        return run.rises()
+                && highest(run).stream().anyMatch(last -> last.number() > run.number() && !predatesBranch.test(last))
+                && hasRecordOf(run)
+                && landingsOf(run).stream().allMatch(predatesBranch);
     }
 
     /** Whether the branch has the highest run of the same writer or query, and that is a later one. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>It <em>lands</em> if the records show that the branch has none of it, as they do for every number above its
  *       writer's highest, and for a run that was rolled back.
  *   <li>Everything else gets <em>cannot tell</em>: the records have lapsed, the branch has only a part, or the number
- *       was skipped and the branch has a later one. The remedy is a new number.
+ *       was skipped or replaced and a later one has landed. The remedy is a new number.
  * </ul>
  *
  * <p>A writer's run is looked up under its principal and under nobody's name, since a record that was made on an open
@@ -113,6 +113,10 @@ final class RunRule {
     /** Refuses a run that is not done, unless it may land. */
     void requireNew(Run run, Map<String, String> summary) {
         possibleNamesOf(run).forEach(this::requireLacking);
+        if (possibleNamesOf(run).anyMatch(name -> runs.isReplaced(name, headId))) {
+            throw Refusal.cannotTell(run.describe()
+                    + " landed before the table was replaced, and a later one has landed since" + REMEDY);
+        }
         if (possibleNamesOf(run).anyMatch(runs::hasRecordOf)) {
             return;
         }
