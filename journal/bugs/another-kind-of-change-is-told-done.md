@@ -6,5 +6,5 @@
 - **Fix:** `RunFiles` records whether any of a run's snapshots is an append. A repeat that differs in that gets "cannot tell", unless it changes no file.
 - **Rejected:** recording whether the run added files, since a copy-on-write delete adds some too.
 - **Cost:** 8 bytes for each retained snapshot of a run. A stock MERGE that only inserted gets 422 if its rerun updates those rows. A run from an earlier release is not compared.
-- **Left:** the third case. It is a bare append after a run that removed and appended. So is the honest rerun of a delete and an append, which finds nothing left to delete. Refusing both would fail a correct job to protect one that uses a number twice.
-- **Test:** `StockRerunsTest`: `aDeleteIsNoRerunOfAnAppend` and `anAppendIsNoRerunOfADelete`. `anOverwriteThatMatchesNoRowsIsNoRerunOfAnother` is expected to fail, beside `aDeleteAndAnAppendAreDoneThoughNothingIsLeftToDelete`.
+- **The third case** is a bare append after a run that removed and appended. [A later rule](overwrite-under-an-appends-number-is-told-done.md) refuses it.
+- **Test:** `StockRerunsTest`: `aDeleteIsNoRerunOfAnAppend` and `anAppendIsNoRerunOfADelete`.

@@ -1,6 +1,7 @@
 package io.waybill.catalog;
 
 import static io.waybill.catalog.Lake.file;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.Command;
@@ -9,20 +10,20 @@ import io.waybill.protocol.Headers;
 import io.waybill.tables.state.CheckedProperties;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFiles;
 import org.apache.iceberg.SnapshotUpdate;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two commits under one writer's number, in the snapshots that stock PyIceberg makes. It states no steps. */
 class StockRerunsTest extends OnOneTable {
     private static final Map<String, String> RUN = Map.of("waybill.writer", "nightly", "waybill.writer-sequence", "7");
 
-    private final DataFile old = file(table);
-    private final DataFile one = file(table);
-    private final DataFile two = file(table);
+    private final DataFile old = newRows();
+    private final DataFile one = holding("one");
+    private final DataFile two = newRows();
     private final long base = land(Prepared.append(table, old)).snapshot().snapshotId();
 
     private interface Step {
@@ -33,34 +34,32 @@ class StockRerunsTest extends OnOneTable {
     void anOverwriteAndAnAppendAreDone() {
         land(run(delete(old), append(one), append(two)));
 
-        assertDone(run(delete(one, two), append(file(table)), append(file(table))));
+        assertDone(run(delete(one, two), append(newRows()), append(newRows())));
     }
 
     @Test
     void twoOverwritesAreDone() {
         land(run(rewrite(old), append(one), append(two)));
 
-        assertDone(run(delete(one), append(file(table)), delete(two), append(file(table))));
+        assertDone(run(delete(one), append(newRows()), delete(two), append(newRows())));
     }
 
     @Test
     void anUpsertThatNowUpdatesTheRowsItInsertedIsDone() {
         land(run(rewrite(old), append(one), append(two)));
 
-        assertDone(run(delete(one, two), append(file(table))));
+        assertDone(run(delete(one, two), append(newRows())));
     }
 
+    /** Iceberg's Java library makes a snapshot even for a delete of nothing. */
     @Test
     void aDeleteAndAnAppendAreDoneThoughNothingIsLeftToDelete() {
         land(run(rewrite(old), append(one)));
 
-        assertDone(run(append(two)));
+        assertDone(run(delete(), append(two)));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The rerun of a delete and an append is the same request",
-            withExceptions = AssertionError.class)
     void anOverwriteThatMatchesNoRowsIsNoRerunOfAnother() {
         land(run(rewrite(old), append(one)));
 
@@ -68,30 +67,34 @@ class StockRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An overwrite that matched no rows is sent as an append too",
-            withExceptions = AssertionError.class)
     void anOverwriteOfAppendedRowsIsNoRerunOfTheirAppend() {
         land(run(append(one), append(two)));
 
-        assertCannotTell(commit(run(delete(one), append(file(table)))));
+        assertCannotTell(commit(run(delete(one), append(newRows()))));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A delete of some of the appended rows is the same request",
-            withExceptions = AssertionError.class)
     void aMergeThatOnlyInsertedIsDone() {
         land(run(draft -> draft.newOverwrite().addFile(one)));
 
-        assertDone(run(rewrite(one)));
+        assertDone(run(draft -> draft.newOverwrite().deleteFile(one).addFile(holding("one"))));
+    }
+
+    @Test
+    void anOverwriteThatMatchedNoRowsIsDoneOnlyIfItWritesTheSameBytesAgain() {
+        land(run(append(one)));
+
+        assertDone(run(delete(one), append(holding("one"))));
+        assertCannotTell(commit(run(delete(one), append(holding("uno")))));
+        assertCannotTell(commit(run(delete(one), append(holding("one")), append(holding("one")))));
+        Lake.assertHolds(table, old, one);
     }
 
     @Test
     void anOverwriteOfOtherRowsTooIsRefused() {
         land(run(append(one), append(two)));
 
-        assertCannotTell(commit(run(delete(one, old), append(file(table)))));
+        assertCannotTell(commit(run(delete(one, old), append(newRows()))));
     }
 
     @Test
@@ -153,6 +156,16 @@ class StockRerunsTest extends OnOneTable {
         });
     }
 
+    private DataFile newRows() {
+        return holding(UUID.randomUUID().toString());
+    }
+
+    private DataFile holding(String rows) {
+        DataFile file = Lake.describe(table).withFileSizeInBytes(rows.length()).build();
+        catalog.io.addFile(file.location(), rows.getBytes(UTF_8));
+        return file;
+    }
+
     private static Step append(DataFile file) {
         return draft -> draft.newFastAppend().appendFile(file);
     }
@@ -167,6 +180,6 @@ class StockRerunsTest extends OnOneTable {
 
     /** A delete of some of a file's rows. */
     private Step rewrite(DataFile file) {
-        return draft -> draft.newOverwrite().deleteFile(file).addFile(file(table));
+        return draft -> draft.newOverwrite().deleteFile(file).addFile(newRows());
     }
 }

@@ -181,6 +181,7 @@ final class Attempt {
         }
         try {
             if (preview.isNew() == target.creates()) {
+                target.repeats().compareFiles(preview.lineage(), step.uploads().warehouse());
                 target.change().prepare(preview);
                 prepareAgainIfRedefined(target, lane, preview);
             }

@@ -26,6 +26,10 @@ public final class Uploads {
         this.warehouse = warehouse;
     }
 
+    public Warehouse warehouse() {
+        return warehouse;
+    }
+
     /**
      * Whether a file that a node writes has a name that it never writes again. A late copy of such a write can at worst
      * bring back a deleted file that nothing names.

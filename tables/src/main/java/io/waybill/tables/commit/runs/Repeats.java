@@ -12,6 +12,7 @@ import io.waybill.tables.commit.Confined;
 import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
@@ -20,6 +21,7 @@ import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.Runs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,6 +67,9 @@ public final class Repeats {
     private final Map<Long, Addition> additionsById = new HashMap<>();
 
     private boolean supersedes;
+
+    /** Whether the request is known to do nothing but replace files by {@link ExactCopies}. */
+    private boolean onlyCopies;
 
     /**
      * Where one of a request's snapshots landed before.
@@ -135,6 +141,26 @@ public final class Repeats {
                 var _ = addition.files().get();
             }
         }
+    }
+
+    /** If the request may be another change under a landed number, compares its files. That is too slow for the lock. */
+    public void compareFiles(Lineage table, Warehouse warehouse) {
+        Addition last = additions.isEmpty() ? null : additions.getLast();
+        if (last == null || onlyCopies || !last.summary().containsKey(WriterSequence.NAME) || statesSteps()) {
+            return;
+        }
+        Receipt landed = receiptOf(table, last, headFor(table, last));
+        if (landed != null
+                && new RunFiles(Origin.of(table, landed.snapshotId()).extras()).isOfAnotherKindThan(last, additions)) {
+            onlyCopies =
+                    new ExactCopies(warehouse).replace(files(Addition.Files::removed), files(Addition.Files::added));
+        }
+    }
+
+    private List<String> files(Function<Addition.Files, Collection<String>> fate) {
+        return additions.stream()
+                .flatMap(it -> fate.apply(it.files().get()).stream())
+                .toList();
     }
 
     /** Throws {@link Census.Missing} if an attempt on this version is likely to. */
@@ -443,10 +469,11 @@ public final class Repeats {
                             + RunRule.REMEDY);
                 }
                 if (run.kind() == Run.Kind.WRITER
-                        && WriterSteps.needNoRecord(addition.summary())
+                        && !WriterSteps.areInBoth(addition.summary(), first)
+                        && !onlyCopies
                         && new RunFiles(first.extras()).isOfAnotherKindThan(addition, additions)) {
                     throw Refusal.cannotTell(run.describe()
-                            + " has landed, but may have been another change: only one of the two appends"
+                            + " has landed, but may have been another change: the two have different operations"
                             + RunRule.REMEDY);
                 }
                 // What a rollback left of a run that spans two branches may be only this snapshot's forerunner.

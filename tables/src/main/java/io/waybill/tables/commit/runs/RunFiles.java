@@ -23,12 +23,18 @@ record RunFiles(List<Long> extras) {
     private static final long APPENDS = hash("appends", List.of());
 
     private static final long APPENDS_NOTHING = hash("appends nothing", List.of());
+    /** Stands before {@link #APPENDS} if the run has other steps too, as an overwrite by PyIceberg does. */
+    private static final long MIXED = hash("appends and more", List.of());
+
     private static final int MAX_STEPS = 32;
 
     /** @param request all its request's snapshots, since PyIceberg's overwrite removes files in one and adds in the next */
     static List<Long> addedTo(List<Long> extras, Addition last, List<Addition> request) {
         List<Long> all = new ArrayList<>(extras);
         List<Addition> steps = stepsOf(last, request);
+        if (areMixed(steps)) {
+            all.add(MIXED);
+        }
         all.add(appends(steps) ? APPENDS : APPENDS_NOTHING);
         if (steps.size() > 1) {
             steps.forEach(step -> all.add(sum(step.files().get().added())));
@@ -52,20 +58,29 @@ record RunFiles(List<Long> extras) {
         return Stream.concat(others, Stream.of(one)).toList();
     }
 
-    /** A request to the append endpoint names no operation. */
     private static boolean appends(List<Addition> steps) {
-        return steps.stream()
-                .anyMatch(step -> DataOperations.APPEND.equals(
-                        step.summary().getOrDefault(SnapshotInfo.OPERATION, DataOperations.APPEND)));
+        return steps.stream().anyMatch(RunFiles::isAppend);
+    }
+
+    private static boolean areMixed(List<Addition> steps) {
+        return appends(steps) && !steps.stream().allMatch(RunFiles::isAppend);
+    }
+
+    /** A request to the append endpoint names no operation. */
+    private static boolean isAppend(Addition step) {
+        return DataOperations.APPEND.equals(step.summary().getOrDefault(SnapshotInfo.OPERATION, DataOperations.APPEND));
     }
 
     /**
-     * Whether only one of this run and a repeat appends. A rerun may find more or less to remove, but appends as before. One
-     * that changes no file loses nothing by being dropped, such as a client's question, whose one entry has no path.
+     * Whether only one of this run and a repeat appends, or only one does nothing else. Stock clients send an overwrite
+     * that matches no rows as an append, so such a repeat may be a rerun, and may as well be another change. One that
+     * changes no file loses nothing by being dropped, such as a client's question, whose one entry has no path.
      */
     boolean isOfAnotherKindThan(Addition repeat, List<Addition> request) {
         List<Addition> steps = stepsOf(repeat, request);
-        return extras.contains(appends(steps) ? APPENDS_NOTHING : APPENDS)
+        boolean differs = extras.contains(appends(steps) ? APPENDS_NOTHING : APPENDS)
+                || (extras.contains(APPENDS) && extras.contains(MIXED) != areMixed(steps));
+        return differs
                 && steps.stream()
                         .map(step -> step.files().get())
                         .anyMatch(files -> !files.added().stream().allMatch(String::isEmpty)

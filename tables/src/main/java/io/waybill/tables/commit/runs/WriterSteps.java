@@ -30,7 +30,12 @@ final class WriterSteps {
         return !stepsIn(summary).isEmpty();
     }
 
-    static boolean needNoRecord(Map<String, String> summary) {
+    /** Whether {@link #wereMade} has steps to compare on both sides. */
+    static boolean areInBoth(Map<String, String> repeat, Origin first) {
+        return areIn(repeat) && first.extras().contains(hash(repeat, ""));
+    }
+
+    private static boolean needNoRecord(Map<String, String> summary) {
         return !areIn(summary) || stepsIn(summary).equals(ONE_APPEND);
     }
 
