@@ -10,5 +10,8 @@
 - **Open,** rank 2, where the registered file has no trace of the writer or sink.
 - **Why no record can fix that:** take two tables in another catalog with the same history, except that one expired snapshot named the run in the first table and nothing in the second. They register with the same bytes.
   The same request must then be refused on the first and land on the second. "Cannot tell" would apply to every writer and job id that the table has not seen, for good, so its remedy of a new name would not work.
-- **Left to try, for Flink only:** its rerun names the old files, whose times in storage may precede the register. That rests on storage's clock, and a move that copies the files erases it.
-- **Expected failures:** `MisjudgedRerunsTest.aRunThatExpiredInAnotherCatalogLandsOnce` and `aFlinkCommitThatExpiredInAnotherCatalogLandsOnce`.
+- **Fix, for Flink only:** its rerun names the old files. A register records when the last gap in the file's history ended (`UnseenHistory`). An unknown sink's commit gets "cannot tell" if storage dates one of its files before that.
+  The register's own time was not chosen, since it would also stop a new job whose first checkpoint waits across the move.
+- **Its cost:** one row, and one listing for each file of a sink's first commit to such a table.
+- **It misses** files that a move has copied, storage that cannot list, a writer's clock that is behind by more than the gap, and tables that an earlier release registered.
+- **Tests:** `MisjudgedRerunsTest.aFlinkCommitThatExpiredInAnotherCatalogLandsOnce`, now on storage that lists. `aRunThatExpiredInAnotherCatalogLandsOnce` is expected to fail.

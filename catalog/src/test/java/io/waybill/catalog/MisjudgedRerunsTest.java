@@ -68,9 +68,18 @@ class MisjudgedRerunsTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "The registered file has no trace of the run", withExceptions = AssertionError.class)
     void aFlinkCommitThatExpiredInAnotherCatalogLandsOnce() {
+        long written = catalog.ledger.now() - Duration.ofHours(1).toMillis();
+        catalog.files.add(rows.location());
+        catalog.owner = catalog.newNodeThatLists(
+                catalog.ledger, file -> file.equals(rows.location()) ? written : catalog.ledger.now());
+
         landsOnceThoughItExpiredElsewhere(checkpoint(1), rows);
+
+        registerAgain();
+        table.refresh();
+        assertCannotTell(commit(Prepared.append(table, checkpoint(1), List.of(rows))));
+        land(Prepared.append(table, checkpoint(1), List.of(file(table))));
     }
 
     private void landsOnceThoughItExpiredElsewhere(Map<String, String> run, DataFile again) {

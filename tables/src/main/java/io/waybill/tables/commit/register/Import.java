@@ -217,6 +217,7 @@ public final class Import implements Change {
         Map<Long, String> branches = branches();
         RegisteredRuns runs = new RegisteredRuns(snapshots, metadata.lastSequenceNumber(), originals);
         if (runs.hasGaps()) {
+            runs.dateGaps(draft);
             RunHandover.takeHorizons(table, metadata.uuid(), originals, id -> metadata.snapshot(id) != null);
         }
         read.samples().forEach(file -> Footprint.addFile(draft, file));

@@ -65,6 +65,15 @@ public final class RegisteredRuns {
                 .anyMatch(snapshot -> lacks(snapshot.parentId()) || lacks(Repeats.sourceIdIn(snapshot.summary())));
     }
 
+    /** Records until when the table took commits of which neither the file nor an original has a trace. */
+    public void dateGaps(Draft draft) {
+        UnseenHistory.record(
+                draft.lineage(),
+                byId.values().stream().filter(it -> lacks(it.parentId())),
+                originals,
+                draft.timeMillis());
+    }
+
     /** @param flinkFiles the files that the snapshot adds, if it is a Flink commit */
     public Origin originOf(
             Lineage table, SnapshotInfo snapshot, @Nullable String branch, Supplier<List<String>> flinkFiles) {

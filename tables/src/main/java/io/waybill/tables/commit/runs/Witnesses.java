@@ -76,6 +76,13 @@ final class Witnesses {
             throw mayRepeat("Restore the job from a later checkpoint");
         }
         SinkCheckpoint last = last();
+        if (last == null
+                && showsFiles
+                && UnseenHistory.mayHaveHad(table, commit.files().get())) {
+            throw mayRepeat(
+                    "They are older than snapshots that expired in another catalog. Look at the table, and restore"
+                            + " the job from a later checkpoint or without the sink's state");
+        }
         // Every bounded job ends with the highest number. A sink that finds its last commit repeats nothing up to that.
         if (last != null
                 && !candidates.isEmpty()
