@@ -13,5 +13,7 @@
 - **Files that show no types** still landed after the first fix, in `ReadableSchemasTest.aFileThatDoesNotShowItsTypesIsRefusedAcrossAReplace`. A file without field ids is now read through the table's
   name mapping, or else by its columns' names. One that the catalog cannot read is refused. An encrypted table hides even its manifests, so there the change of type is refused, as is a newly required column.
   Refusing its later commits instead would have stopped the table for good. Tests whose stand-in files follow such a change now give them an Avro header.
-- **Left:** `check-data-files=false` reads no file. Types that were lost
-  under an earlier release, or before a register, are not remembered, which is an expected failure in `ReadableSchemasTest`. Left to try: note them at a register, from the schemas that the table still has. This fix missed [columns that become required](write-across-a-required-column.md).
+- **Types lost before a register or under an earlier release** were not remembered. `FormerTypes.recover` now finds them in the schemas that the table still has, at its next commit, which serves both cases.
+  It stores them with a hash of the schemas, so that it searches again only after an old node's change. That costs one more row to read for each commit. `ReadableSchemasTest.aFileOfATypeThatWasLostBeforeARegisterIsRefused` failed before.
+- **Left:** `check-data-files=false` reads no file. A schema that was removed before that commit leaves no trace, and only reading every new file of every table would cover it.
+  The first fix also missed [columns that become required](write-across-a-required-column.md).

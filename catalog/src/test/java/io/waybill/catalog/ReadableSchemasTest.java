@@ -5,6 +5,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
@@ -196,7 +197,6 @@ class ReadableSchemasTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "Only a commit to this catalog notes a lost type", withExceptions = AssertionError.class)
     void aFileOfATypeThatWasLostBeforeARegisterIsRefused() {
         fill("long");
         DataFile stale = Lake.fileWithColumns(table);
@@ -204,7 +204,53 @@ class ReadableSchemasTest extends OnOneTable {
         registerAgain();
         table.refresh();
 
-        assertMisreads(commit(Prepared.append(table, stale)));
+        // The file may be older than the register, so the status invites no clean-up.
+        assertCannotTell(commit(Prepared.append(table, stale)));
+        assertThat(TestCatalog.text(call(Operation.APPEND, appendOf(stale)))).contains(MISREAD);
+        removeOldSchemas();
+        assertThat(TestCatalog.text(commit(Prepared.append(table, stale)))).contains(MISREAD);
+        assertLands(commit(Prepared.append(table, Lake.fileWithColumns(table))));
+    }
+
+    @Test
+    void soIsOneThatLacksAColumnWhichWasRequiredBeforeARegister() {
+        DataFile stale = Lake.fileWithColumns(table);
+        table.updateSchema()
+                .allowIncompatibleChanges()
+                .addRequiredColumn("v", Types.LongType.get())
+                .commit();
+        registerAgain();
+        table.refresh();
+
+        assertThat(TestCatalog.text(commit(Prepared.append(table, stale)))).contains("is required now");
+        assertLands(commit(Prepared.append(table, Lake.fileWithColumns(table))));
+    }
+
+    @Test
+    @ExpectedToFail(value = "The registered file has no trace of the type", withExceptions = AssertionError.class)
+    void aFileOfASchemaThatWasRemovedBeforeARegisterIsRefused() {
+        assertLands(replace("long"));
+        DataFile stale = Lake.fileWithColumns(table);
+        assertLands(replace("string"));
+        removeOldSchemas();
+        registerAgain();
+        table.refresh();
+
+        assertThat(TestCatalog.text(commit(Prepared.append(table, stale)))).contains(MISREAD);
+    }
+
+    private void removeOldSchemas() {
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+        ObjectNode request = JsonNodeFactory.instance.objectNode();
+        request.putArray("requirements");
+        var ids = request.putArray("updates")
+                .addObject()
+                .put("action", "remove-schemas")
+                .putArray("schema-ids");
+        table.schemas().keySet().stream()
+                .filter(id -> id != table.schema().schemaId())
+                .forEach(ids::add);
+        assertLands(call(Operation.COMMIT_TABLE, request));
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.RowKind;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +24,8 @@ import org.apache.iceberg.types.Types;
 
 /**
  * The types that a table's columns have lost other than by a promotion, as in a {@code REPLACE TABLE}. They are kept for
- * good, since a job that was stopped may commit files of such a type at any later time.
+ * good, since a job that was stopped may commit files of such a type at any later time. What a commit here did not note,
+ * as before a register, is recovered from the schemas that the table still has.
  */
 final class FormerTypes {
     /** What a column loses by becoming required: the type whose only value is null. */
@@ -34,6 +36,9 @@ final class FormerTypes {
     /** Those that were lost before this version, and that its schema would misread. */
     static SetMultimap<Integer, Type> unreadableIn(Draft draft) {
         SetMultimap<Integer, Type> types = before(draft);
+        if (!draft.isNew()) {
+            types.putAll(recover(draft, draft.definition()));
+        }
         types.entries().removeIf(it -> reads(draft.definition().metadata(), it.getKey(), it.getValue()));
         return types;
     }
@@ -48,18 +53,73 @@ final class FormerTypes {
 
     /** By field id, as of the version before this one. Most tables have none. */
     private static SetMultimap<Integer, Type> before(Draft draft) {
-        SetMultimap<Integer, Type> types = LinkedHashMultimap.create();
         byte[] row = draft.lineage().rows().before().get(key(draft));
+        return read(new Unpacker(row == null ? new byte[0] : row));
+    }
+
+    /**
+     * Those that only the table's earlier schemas show. There may be thousands, so the result is stored with a hash of
+     * the draft's schemas, and the search is repeated only if something has changed those unnoted.
+     *
+     * @param base the definition that the draft began with
+     */
+    private static SetMultimap<Integer, Type> recover(Draft draft, Definition base) {
+        SetMultimap<Integer, Type> types = LinkedHashMultimap.create();
+        // No file of an encrypted table could show that it is sound.
+        if (Encryption.isOn(base)) {
+            return types;
+        }
+        byte[] key = RowKind.FORMER_TYPES.of(draft.tableId()).tag('r').pack();
+        byte[] row = draft.lineage().rows().get(key);
+        if (row == null && base.schemaCount() == 1) {
+            return types;
+        }
+        boolean isCurrent = false;
         if (row != null) {
-            for (Unpacker in = new Unpacker(row); in.hasMore(); ) {
-                types.put((int) in.number(), Footers.typeNamed(in.text()));
-            }
+            Unpacker in = new Unpacker(row);
+            isCurrent = in.fixed() == hashOfSchemas(base);
+            types.putAll(read(in));
+        }
+        if (!isCurrent) {
+            base.schemas().forEach(schema -> addLosses(schema, base.metadata(), types));
+        }
+        byte[] updated = write(new Packer().fixed(hashOfSchemas(draft.definition())), types);
+        if (!Arrays.equals(row, updated)) {
+            draft.lineage().rows().put(key, updated);
         }
         return types;
     }
 
+    private static void addLosses(Schema earlier, TableMetadata table, SetMultimap<Integer, Type> lost) {
+        Promotions.unfilled(Promotions.nullsOf(earlier), table.schema()).forEach(id -> lost.put(id, NULL));
+        Promotions.typesOf(earlier).forEach((id, type) -> {
+            if (!reads(table, id, type)) {
+                lost.put(id, Footers.typeNamed(Promotions.nameOf(type)));
+            }
+        });
+    }
+
+    private static long hashOfSchemas(Definition table) {
+        return ((long) table.schemaJson().hashCode() << Integer.SIZE) + table.schemaCount();
+    }
+
+    private static SetMultimap<Integer, Type> read(Unpacker in) {
+        SetMultimap<Integer, Type> types = LinkedHashMultimap.create();
+        while (in.hasMore()) {
+            types.put((int) in.number(), Footers.typeNamed(in.text()));
+        }
+        return types;
+    }
+
+    private static byte[] write(Packer row, SetMultimap<Integer, Type> types) {
+        types.forEach((id, type) -> row.number(id).text(Promotions.nameOf(type)));
+        return row.pack();
+    }
+
     /** Notes those that this version loses, and returns all but {@link #NULL}. */
     static Map<Integer, Type> note(Draft draft, Definition before) {
+        // Now, since this version may remove schemas, and its own losses are not to count against its own files.
+        var _ = recover(draft, before);
         if (before.schemaJson().equals(draft.definition().schemaJson())) {
             return Map.of();
         }
@@ -81,9 +141,7 @@ final class FormerTypes {
             SetMultimap<Integer, Type> all = before(draft);
             required.forEach(id -> all.put(id, NULL));
             lost.forEach((id, type) -> all.put(id, Footers.typeNamed(Promotions.nameOf(type))));
-            Packer row = new Packer();
-            all.forEach((id, type) -> row.number(id).text(Promotions.nameOf(type)));
-            draft.lineage().rows().put(key(draft), row.pack());
+            draft.lineage().rows().put(key(draft), write(new Packer(), all));
         }
         return lost;
     }
