@@ -7,5 +7,6 @@
 - **Not chosen:** the manifest's count. A table's metrics mode can turn it off, and each of the two ways to commit would have to decode it.
 - **Test:** `RequiredColumnsTest.longTextsAreJudgedByTheirPagesCounts` failed before. It also has a long text beside a null refused.
 - **Cost:** one to three more requests to storage when such a file's footer is read.
-- **Open:** Avro has no counts, so a file that declares the column optional is refused, as in `aStaleAvroFileLandsIfItHasValues`. Reading its rows would tell, and was not tried.
-  The refusal stays, since without it nulls reach a required column.
+- **Fix, for Avro,** which has no counts: if a file's header leaves a doubt, `AvroNulls` passes over all of its rows. That is slow for a large file, so a node does four at a time, before the table's lock.
+  A job that has restarted writes the column as required, and only its headers are read.
+- **Tests, for Avro:** `aStaleAvroFileLandsIfItHasValues` failed before. `aLargeAvroFileIsJudgedToItsLastRow` has a null in the last block.

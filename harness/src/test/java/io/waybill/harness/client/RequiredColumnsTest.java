@@ -13,9 +13,12 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.apache.iceberg.DataFile;
@@ -46,6 +49,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column becomes required while writers and old snapshots hold rows without a value for it. */
@@ -193,7 +197,6 @@ class RequiredColumnsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail("Avro counts no nulls, and the catalog reads no rows")
     void aStaleAvroFileLandsIfItHasValues() {
         DataFile file = write(FileFormat.AVRO, 5);
         requireInPlace();
@@ -201,6 +204,24 @@ class RequiredColumnsTest extends OnACluster {
         append(file);
 
         assertHolds(observed, file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aLargeAvroFileIsJudgedToItsLastRow(boolean hasTextKeys) {
+        Type keys = hasTextKeys ? Types.StringType.get() : Types.LongType.get();
+        replace(optional(1, "price", Types.MapType.ofOptional(2, 3, keys, INT)));
+        List<Map<Object, Integer>> rows = new ArrayList<>();
+        new Random(1).longs(60_000).forEach(key -> rows.add(Map.of(hasTextKeys ? "" + key : key, 5)));
+        DataFile with = writeAll(FileFormat.AVRO, rows);
+        rows.add(Collections.singletonMap(hasTextKeys ? "last" : 0L, null));
+        DataFile without = writeAll(FileFormat.AVRO, rows);
+        replace(optional(1, "price", Types.MapType.ofRequired(2, 3, keys, INT)));
+
+        assertRefused(() -> append(without));
+        append(with);
+
+        assertHolds(observed, with);
     }
 
     /** Trino's ORC files call a fixed column binary. */
@@ -249,7 +270,7 @@ class RequiredColumnsTest extends OnACluster {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"PARQUET", "ORC"})
+    @EnumSource(names = {"PARQUET", "ORC", "AVRO"})
     void aNullOrEmptyListHasNoNullElement(FileFormat format) {
         replace(optional(1, "other", INT));
         replace(optional(1, "price", Types.ListType.ofOptional(2, INT)));

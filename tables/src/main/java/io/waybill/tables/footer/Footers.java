@@ -1,5 +1,6 @@
 package io.waybill.tables.footer;
 
+import com.google.common.collect.Sets;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -43,8 +45,27 @@ public final class Footers {
     /** A writer's files nearly all have the same columns, so they share one list. */
     private final Map<List<Footer.Column>, List<Footer.Column>> schemas = new ConcurrentHashMap<>();
 
+    /** The Avro files of which only the header has been read. */
+    private final Set<String> uncounted = ConcurrentHashMap.newKeySet();
+
     public Footers(Warehouse warehouse) {
         this.warehouse = warehouse;
+    }
+
+    /** Like {@link #of}, but an Avro file whose header leaves a doubt is read whole, to see where it has nulls. */
+    public Map<Footer, String> withNulls(Stream<String> files, Predicate<Footer> leavesDoubt) {
+        List<String> paths = files.distinct().toList();
+        Set<Footer> doubtful = Set.copyOf(Sets.filter(of(paths.stream()).keySet(), leavesDoubt::test));
+        List<String> unread = paths.stream()
+                .filter(path -> uncounted.contains(path) && doubtful.contains(byPath.get(path)))
+                .toList();
+        warehouse.parallel().forEach(unread, path -> {
+            byPath.put(
+                    path,
+                    keep(Reservation.apart(() -> orOpaque(() -> AvroNulls.find(AvroFile.fetch(path, warehouse))))));
+            uncounted.remove(path);
+        });
+        return of(paths.stream());
     }
 
     /** The distinct footers of some files, each with the first file that has it. */
@@ -85,7 +106,13 @@ public final class Footers {
 
         // An Avro file ends with random bytes, which can look like another format's magic.
         Footer footer = orOpaque(() -> readEnd(path));
-        return footer.isOpaque() ? orOpaque(() -> AvroHeader.read(AvroFile.fetch(path, warehouse))) : footer;
+        return footer.isOpaque() ? orOpaque(() -> readHeader(path)) : footer;
+    }
+
+    private Footer readHeader(String path) {
+        Footer header = AvroHeader.read(AvroFile.fetch(path, warehouse));
+        uncounted.add(path);
+        return header;
     }
 
     private Footer readEnd(String path) throws IOException {

@@ -76,6 +76,11 @@ public final class AvroFile {
         T read(Schema schema, Decoder in) throws IOException;
     }
 
+    public interface RecordVisitor {
+        /** Reads or skips one whole record. */
+        void visit(Schema schema, Decoder in) throws IOException;
+    }
+
     private interface BlockDecoder {
         /** @param afterRecord says that what has been read so far is dropped */
         void decode(Schema schema, long count, BinaryDecoder in, Runnable afterRecord) throws IOException;
@@ -211,6 +216,17 @@ public final class AvroFile {
     /** Reads records of which little is kept. The reader reserves for that. */
     <T> List<T> skim(RecordReader<T> reader) {
         return read(reader, 0);
+    }
+
+    /** Passes over records of which nothing is kept. */
+    public void visit(RecordVisitor visitor) {
+        forEach(
+                (type, in) -> {
+                    visitor.visit(type, in);
+                    return type;
+                },
+                0,
+                _ -> {});
     }
 
     /** Reserves the memory for another reader, which inflates a block at a time. */
@@ -358,7 +374,7 @@ public final class AvroFile {
     }
 
     /** Passes over a value that a reader could read. Avro's own skipping takes negative lengths, and looks into no sized block. */
-    static void skip(Schema type, Decoder in) throws IOException {
+    public static void skip(Schema type, Decoder in) throws IOException {
         switch (type.getType()) {
             case STRING, BYTES -> skipBytes(in);
             case UNION -> skip(resolve(type, in), in);
@@ -390,7 +406,7 @@ public final class AvroFile {
     }
 
     /** The branch that a union takes at this point. */
-    static Schema resolve(Schema type, Decoder in) throws IOException {
+    public static Schema resolve(Schema type, Decoder in) throws IOException {
         return type.isUnion() ? type.getTypes().get(in.readIndex()) : type;
     }
 

@@ -1,7 +1,9 @@
 package io.waybill.tables.commit.schema;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.AppendOnly;
@@ -9,7 +11,6 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Draft;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,9 +44,25 @@ public final class NewFileTypes {
     /** Reads each file once, which is best done before the table is locked. */
     public void read(Draft draft) {
         SetMultimap<Integer, Type> former = FormerTypes.unreadableIn(draft);
+        Set<Integer> required = removeNulls(former);
         if (!former.isEmpty()) {
-            var _ = footers.of((former.values().stream().allMatch(FormerTypes.NULL::equals) ? dataPaths : paths).get());
+            var _ = footers.of(paths.get());
         }
+        if (!required.isEmpty()) {
+            var _ = dataFooters(required, draft.definition().metadata());
+        }
+    }
+
+    /** Returns the columns that have become required, and leaves the other losses. */
+    private static Set<Integer> removeNulls(SetMultimap<Integer, Type> lost) {
+        Set<Integer> required = Set.copyOf(
+                Multimaps.filterValues(lost, FormerTypes.NULL::equals).keySet());
+        required.forEach(id -> lost.remove(id, FormerTypes.NULL));
+        return required;
+    }
+
+    private Map<Footer, String> dataFooters(Set<Integer> required, TableMetadata table) {
+        return footers.withNulls(dataPaths.get(), RequiredValues.mayLack(required, table));
     }
 
     /** @param draft with all updates applied */
@@ -57,18 +74,13 @@ public final class NewFileTypes {
     public void require(Draft draft, Set<Integer> alsoRequired) {
         TableMetadata table = draft.definition().metadata();
         SetMultimap<Integer, Type> lost = FormerTypes.unreadableIn(draft);
-        Set<Integer> required = new HashSet<>(alsoRequired);
-        for (int id : Set.copyOf(lost.keySet())) {
-            if (lost.remove(id, FormerTypes.NULL)) {
-                required.add(id);
-            }
-        }
+        Set<Integer> required = Sets.union(removeNulls(lost), alsoRequired);
         if (!lost.isEmpty()) {
-            refuseAny(paths.get(), footer -> misread(footer, lost, table));
+            refuseAny(footers.of(paths.get()), footer -> misread(footer, lost, table));
         }
         if (!required.isEmpty()) {
             refuseAny(
-                    dataPaths.get(),
+                    dataFooters(required, table),
                     footer -> RequiredValues.unfilled(footer, required, table)
                             .map(how -> how + ". To restore a sink, first make the column optional"));
         }
@@ -87,15 +99,14 @@ public final class NewFileTypes {
         });
     }
 
-    private void refuseAny(Stream<String> files, Function<Footer, Optional<String>> faultOf) {
-        footers.of(files)
-                .forEach((footer, path) -> faultOf.apply(footer).ifPresent(how -> {
-                    throw Refusal.badRequest(
-                            footer.isOpaque()
-                                    ? "The catalog cannot read the columns of %s, and must assume that %s. Write it as plain Parquet, ORC or Avro"
-                                            .formatted(path, how)
-                                    : "In %s, %s. Load the table, and write the rows again".formatted(path, how));
-                }));
+    private static void refuseAny(Map<Footer, String> files, Function<Footer, Optional<String>> faultOf) {
+        files.forEach((footer, path) -> faultOf.apply(footer).ifPresent(how -> {
+            throw Refusal.badRequest(
+                    footer.isOpaque()
+                            ? "The catalog cannot read the columns of %s, and must assume that %s. Write it as plain Parquet, ORC or Avro"
+                                    .formatted(path, how)
+                            : "In %s, %s. Load the table, and write the rows again".formatted(path, how));
+        }));
     }
 
     /** Any other odd type is a writer's own way to store a value, such as a string without its annotation. */

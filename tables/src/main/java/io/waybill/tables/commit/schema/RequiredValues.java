@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
@@ -76,6 +77,10 @@ public final class RequiredValues {
                 .filter(id -> nulls.containsKey(id) || !isInPartitions(id, table))
                 .findFirst()
                 .map(id -> Promotions.describeUnfilled(id, table.schema()));
+    }
+
+    static Predicate<Footer> mayLack(Set<Integer> columns, TableMetadata table) {
+        return footer -> unfilled(footer, columns, table).isPresent();
     }
 
     /** A file may leave out a column whose value readers take from its partition. */
@@ -150,7 +155,11 @@ public final class RequiredValues {
         Optional<String> fault = filled.contains(key)
                 ? Optional.empty()
                 : Reservation.apart(() -> new Footers(manifests.warehouse())
-                        .of(uncounted(manifest, columns, table).stream()).keySet().stream()
+                                .withNulls(
+                                        uncounted(manifest, columns, table).stream(),
+                                        mayLack(columns, table.metadata()))
+                                .keySet()
+                                .stream()
                                 .flatMap(footer -> unfilled(footer, columns, table.metadata()).stream())
                                 .findFirst());
         if (fault.isEmpty()) {
