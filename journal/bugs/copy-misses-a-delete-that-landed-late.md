@@ -7,4 +7,5 @@
 - **Not chosen:** recording the catalog's time of each landing. It would have to agree with storage's clock.
 - **Tests:** `CopiedRowsTest.aDeleteCountsFromItsLandingThoughItsFilesAreOlder` and `aDeleteOnABranchCountsFromItsPublication` failed before.
 - **Cost:** up to two more requests to storage, for a stock overwrite of a file that an equality delete reaches.
-- **Open,** by reading: a version may have no metadata file, as with Waybill's client, a publication's file may have left the metadata log, and only main has a log of its moves. The earlier time counts then.
+- **Other branches** have no log of their moves, so `Arrivals` keeps a note of each one's last 32 publications for a day. `soDoesOneThatIsPublishedToAnotherBranch` failed before.
+- **Open,** by reading: a version may have no metadata file, as with Waybill's client, and the file of a publication to main may have left the metadata log. The earlier time counts then.

@@ -1,6 +1,8 @@
 package io.waybill.harness.client;
 
 import static io.waybill.catalog.IdBounds.ids;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -77,7 +79,7 @@ class CopiedRowsTest extends OnACluster {
         Transaction slow = stock.loadTable(name).newTransaction();
         deletion(slow.table(), 1).commit();
 
-        assertCopyIsRefusedAfter(slow::commitTransaction);
+        assertCopyIsRefusedAfter("main", slow::commitTransaction);
     }
 
     @ParameterizedTest
@@ -86,7 +88,7 @@ class CopiedRowsTest extends OnACluster {
         observed.manageSnapshots().createBranch("audit").commit();
         deletion(observed, 1).toBranch("audit").commit();
 
-        assertCopyIsRefusedAfter(() -> {
+        assertCopyIsRefusedAfter("main", () -> {
             observed.manageSnapshots().fastForwardBranch("main", "audit").commit();
             if (!isLastChange) {
                 observed.updateProperties().set("comment", "published").commit();
@@ -94,16 +96,35 @@ class CopiedRowsTest extends OnACluster {
         });
     }
 
-    @Test
-    @ExpectedToFail("Only main has a log of its moves")
-    void soDoesOneThatIsPublishedToAnotherBranch() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 33})
+    void soDoesOneThatIsPublishedToAnotherBranch(int laterMoves) {
         observed.manageSnapshots().createBranch("audit").createBranch("side").commit();
         deletion(observed, 1).toBranch("audit").commit();
-        copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
-        OverwriteFiles update = update(stock.loadTable(name)).toBranch("side");
-        observed.manageSnapshots().fastForwardBranch("side", "audit").commit();
 
-        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+        assertCopyIsRefusedAfter("side", () -> {
+            observed.manageSnapshots().fastForwardBranch("side", "audit").commit();
+            for (int i = 0; i < laterMoves; i++) {
+                publishAnAppendToSide();
+            }
+        });
+    }
+
+    @Test
+    void aPublicationDoesNotDateADeleteThatItsBranchHadAlready() {
+        delete(1);
+        observed.manageSnapshots().createBranch("audit").createBranch("side").commit();
+        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
+        OverwriteFiles update = update(stock.loadTable(name)).toBranch("side");
+        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
+        publishAnAppendToSide();
+
+        assertThatCode(update::commit).doesNotThrowAnyException();
+    }
+
+    private void publishAnAppendToSide() {
+        observed.newAppend().toBranch("audit").commit();
+        observed.manageSnapshots().fastForwardBranch("side", "audit").commit();
     }
 
     @Test
@@ -185,9 +206,9 @@ class CopiedRowsTest extends OnACluster {
         Lake.assertHolds(observed, fresh);
     }
 
-    private void assertCopyIsRefusedAfter(Runnable delete) {
+    private void assertCopyIsRefusedAfter(String branch, Runnable delete) {
         copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
-        OverwriteFiles update = update(stock.loadTable(name));
+        OverwriteFiles update = update(stock.loadTable(name)).toBranch(branch);
         // Storage dates files by a coarse clock.
         Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
         delete.run();
@@ -195,8 +216,8 @@ class CopiedRowsTest extends OnACluster {
         assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
 
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
-        update(stock.loadTable(name)).commit();
-        Lake.assertHolds(observed, copy);
+        update(stock.loadTable(name)).toBranch(branch).commit();
+        assertThat(Lake.live(stock.loadTable(name), branch)).containsExactly(copy.location());
     }
 
     private Runnable prepare(Route route) {

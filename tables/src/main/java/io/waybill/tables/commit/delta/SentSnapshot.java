@@ -312,7 +312,7 @@ public final class SentSnapshot {
     }
 
     /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
-    public void requireInformedCopy(Sender sender, Draft draft, @Nullable SentSnapshot parentInRequest) {
+    public void requireInformedCopy(Sender sender, Draft draft, String branch, @Nullable SentSnapshot parentInRequest) {
         if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
             return;
         }
@@ -324,7 +324,7 @@ public final class SentSnapshot {
             } else if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
                 unseen.requireNone();
             } else {
-                unseen.requireNoneAfterItsFiles(draft);
+                unseen.requireNoneAfterItsFiles(draft, branch);
             }
             sawDeletes = delta;
         }

@@ -73,7 +73,7 @@ public final class UnseenDeletes {
      * An overwrite looks only for equality deletes of the rows that its filter matches. It cannot have seen one that was
      * committed after any of its own files was written. Both times are storage's, so no two clocks need agree.
      */
-    public void requireNoneAfterItsFiles(Draft draft) {
+    public void requireNoneAfterItsFiles(Draft draft, String branch) {
         if (delta.snapshot().is(DataOperations.REPLACE)) {
             return;
         }
@@ -90,7 +90,7 @@ public final class UnseenDeletes {
             // A delete may land long after its own files were written.
             Stream<String> witnesses = deleter == null
                     ? Stream.of(deletes.path())
-                    : Stream.concat(Stream.of(deleter.manifestList()), Arrivals.filesOf(deleter.id(), draft));
+                    : Stream.concat(Stream.of(deleter.manifestList()), Arrivals.filesOf(deleter.id(), branch, draft));
             long deletedAt = timesOf(witnesses).max(Long::compare).orElse(Long.MIN_VALUE);
             if (timesOf(delta.added().stream().limit(MAX_DATED_FILES).map(FileEntry::path))
                     .anyMatch(copiedAt -> copiedAt < deletedAt)) {
