@@ -11,6 +11,7 @@ import pytest
 from conftest import Cluster
 from deletes import commit_deletes
 from pyiceberg.catalog import load_catalog
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import BadRequestError
 from pyiceberg.io.pyarrow import ArrowScan
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
@@ -195,6 +196,20 @@ def test_a_delete_brings_back_no_row_of_an_equality_delete(cluster: Cluster, nam
 
     (task,) = table.refresh().scan("id = 2").plan_files()
     assert task.file.record_count == 3
+
+
+@pytest.mark.parametrize(("release", "header"), [("0.9.1", "0.14.1"), ("0.10.0", None)])
+def test_nor_does_an_older_pyicebergs_delete(cluster: Cluster, name: str, release: str, header: str | None) -> None:
+    """Those name themselves only as the user agent."""
+    delete_by_key(table_of(pa.table({"id": [1, 2, 3]}), cluster, name), 3)
+    catalog = RestCatalog("plain", uri=cluster.uris[0])
+    catalog._session.headers["User-Agent"] = f"PyIceberg/{release}"
+    del catalog._session.headers["X-Client-Version"]
+    if header:
+        catalog._session.headers["X-Client-Version"] = header
+
+    with pytest.raises(BadRequestError, match="equality deletes"):
+        catalog.load_table(name).delete("id = 1")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg writes a null list as an empty one")

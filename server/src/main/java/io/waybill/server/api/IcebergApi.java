@@ -171,7 +171,7 @@ public final class IcebergApi {
         if (intent != null) {
             parameters.put("intent", intent);
         }
-        String library = call.header("X-Client-Version");
+        String library = library(call);
         if (library != null) {
             parameters.put("library", library);
         }
@@ -187,6 +187,12 @@ public final class IcebergApi {
                 false,
                 false,
                 call.abandoned());
+    }
+
+    /** Before 0.11, PyIceberg names itself only as the user agent. */
+    private static @Nullable String library(Call call) {
+        String agent = call.header("User-Agent");
+        return agent != null && agent.startsWith("PyIceberg/") ? agent : call.header("X-Client-Version");
     }
 
     static Namespace namespace(String levels) {

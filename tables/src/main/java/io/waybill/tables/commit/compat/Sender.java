@@ -5,7 +5,7 @@ import java.util.regex.Pattern;
 /**
  * What a request shows of the library that sent it, which deletes files by rules of its own.
  *
- * @param library its {@code X-Client-Version} header
+ * @param library its {@code X-Client-Version} header, or PyIceberg's {@code User-Agent}
  * @param seesAllHistory whether it says that it has planned on more than a table's window
  */
 public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
