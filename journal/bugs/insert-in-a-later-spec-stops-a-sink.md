@@ -14,9 +14,10 @@
   | Undo the rule | Doubles every key after a replace or an overwrite |
   | Record only losses of rows | Misses those that this catalog did not see |
   | Compare the keys in the files | Exact, but each of a sink's commits would read data files, and the catalog has no reader for their rows |
-  | Relabel the delete as unpartitioned, so that it reaches every spec | Would need no refusal. It adds a spec to the user's table and makes reads of all partitions weigh the delete. It is the next thing to try |
+  | Relabel the delete as unpartitioned, so that it reaches every spec | Would need no refusal. It adds a spec to the user's table and makes reads of all partitions weigh the delete. And Spark's removal of dangling deletes drops any delete whose spec has no data file, which would bring the rows back |
+  | Record the bounds of the rows that left, and pass deletes outside them | Would let the sink double a key that was inserted in the later spec, where it is refused today |
 
-  None of the four was built.
+  None of the five was built.
 - **Tests:** `DeleteReachTest.anInsertInALaterSpecStopsNoRunningSinkThoughTheirBoundsOverlap` and `aSinksOwnPositionDeletesMoveNoRows` failed before. `rowsThatNeverWereInItsSpecStopNoSink` is back as it was.
   The tests of moves now begin with a sink's delete. The reference of `DifferentialTest` follows the same rule, so it is no independent judge of that rule.
 - **Cost:** one more kind of row in the store, which the last release ignores. So [no record is made](old-node-moves-rows-out-of-an-intact-spec.md) until an upgrade has ended.

@@ -4,5 +4,7 @@
 - **Showed:** with no rival, a delete, an overwrite and an upsert of one row in a table of two files each got 409. The client was a stand-in: PyIceberg 0.11.1, made to send the old count.
 - **Cause:** until April 2025 PyIceberg gave each overwrite its parent's `total-data-files` as `deleted-data-files`. The catalog takes that for a stale plan.
 - **Not chosen:** passing a count that equals the parent's total. Two threads that delete in a small table send just that, so rows would double again. The right answer wins over the quirk.
-- **Left to try:** exempt those releases by their `User-Agent`, which leaves BR11 open for them alone.
+- **Nor chosen:** exempting those releases by their `User-Agent`, which would open BR11 for them again.
+- **Why no fix is safe:** in the source of 0.9.0, `_truncate_table_summary` overwrites the planned counts of removed files, rows and bytes with the parent's totals. So a stale plan no longer says what it meant to remove, and looks like a sound overwrite that removes less.
+  Release 0.9.1 no longer calls it for an overwrite.
 - **Test:** `ClaimedRemovalsTest.anOverwriteThatCountsAllOfItsParentsFilesAsRemovedLands`, expected to fail.
