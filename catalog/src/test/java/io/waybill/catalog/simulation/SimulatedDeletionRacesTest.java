@@ -10,6 +10,7 @@ import com.google.common.reflect.Reflection;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
+import io.waybill.catalog.Request;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Command;
@@ -32,6 +33,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -261,14 +263,15 @@ class SimulatedDeletionRacesTest {
 
         private Reply send(Operation operation, String name, ObjectNode body) {
             UUID key = Keys.mint(scheduler.millis(), scheduler.random);
-            return cluster.send(
-                            Requests.of(
-                                    operation,
-                                    name,
-                                    body.toString(),
-                                    new Caller("", "writer", key.toString(), key, null)),
-                            _ -> {})
-                    .join();
+            // From a client that deletes nothing. Another's expiry would keep its files out before they met any lock.
+            Request request = new Request(
+                    operation,
+                    Namespace.of(World.NAMESPACE),
+                    name,
+                    Map.of(),
+                    body.toString().getBytes(UTF_8),
+                    new Caller("", "writer", key.toString(), key, null));
+            return cluster.send(request, _ -> {}).join();
         }
 
         private void start(Runnable work) {
