@@ -6,5 +6,4 @@
 - **Fix:** from a library before 1.10, that commit sets the tag if the table lacks it. Only then does it make a version.
 - **Test:** `HeadTagTest.anOldExpiryThatRemovesNothingLeavesTheTag`, `noOtherEmptyCommitMakesAVersion`.
 - **Cost:** any other empty commit of such a library sets the tag too, since it looks the same.
-- **Left:** a table's first such expiry in a transaction. It deletes its files after nothing but a load, and a load cannot write. An expiry that removes only
-  refs looks like a user's drop, which must not bring the tag back.
+- **Later:** [an expiry in a transaction, or of refs alone](old-expiry-comes-before-the-head-tag.md).

@@ -33,6 +33,7 @@ final class Replies {
                 Receipt receipt = committed.receipt();
                 Supplier<Reply> table = () -> afterCommit(
                         reads,
+                        request,
                         receipt,
                         registeredFile(request, sent),
                         Iterables.getFirst(decision.tables(), null),
@@ -66,9 +67,14 @@ final class Replies {
 
     /** The commit has landed, so trouble in showing it must not look like a refusal. */
     private static Reply afterCommit(
-            TableReads reads, Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
+            TableReads reads,
+            Request request,
+            Receipt receipt,
+            List<String> named,
+            @Nullable TableState made,
+            LongPredicate mayRead) {
         try {
-            return reads.afterCommit(receipt, named, made, mayRead);
+            return reads.afterCommit(request, receipt, named, made, mayRead);
         } catch (Refusal refusal) {
             return refusal(Refusal.alreadyCommitted(
                     "The commit landed, but its table cannot be shown: " + refusal.reason(), receipt));

@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.tables.commit.compat.Sender;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +47,10 @@ public record Request(
             Caller caller,
             boolean relayed) {
         this(operation, namespace, name, parameters, body, caller, relayed, false, new CompletableFuture<>());
+    }
+
+    public Sender sender() {
+        return new Sender(parameters.getOrDefault("library", ""), caller.key() != null, flag("sees-all-history"));
     }
 
     public TableIdentifier table() {

@@ -6,14 +6,16 @@ import static org.awaitility.Awaitility.await;
 
 import java.time.Duration;
 import java.util.Map;
+import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.Transaction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Before 1.10, Iceberg's expiry looks for live files only if the table has a second ref afterwards. */
 class HeadTagTest extends OnOneTable {
@@ -99,9 +101,6 @@ class HeadTagTest extends OnOneTable {
 
     /** It too cleans up after any other expiry that overlaps it. */
     @Test
-    @ExpectedToFail(
-            value = "It looks like a user's drop of the ref, which must not bring the tag back",
-            withExceptions = AssertionError.class)
     void anOldExpiryThatRemovesOnlyARefLeavesTheTag() {
         table.manageSnapshots().createTag("aged", first).commit();
 
@@ -150,13 +149,34 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("An expiry in a transaction deletes its files before the catalog can set the tag")
     void aTablesFirstOldExpiryHasASecondRefInATransactionToo() {
         table.manageSnapshots().createTag("kept", first).commit();
         expire("1.10.0");
         table.manageSnapshots().removeTag("kept").commit();
 
         assertThat(refsAfterExpiryInATransaction()).hasSize(2);
+    }
+
+    @Test
+    void anUnbrokenHistoryIsShownWithoutTheTag() {
+        expire("1.10.0");
+        append();
+
+        assertThat(loadAsOld().refs()).containsOnlyKeys(SnapshotRef.MAIN_BRANCH);
+    }
+
+    /** The library ignores a load of the version that a commit's reply has given it. */
+    @Test
+    void aCommitsReplyShowsTheTagTooAndMayAssertIt() {
+        table.manageSnapshots().createTag("kept", first).commit();
+        long head = loadAsOld().refs().get(TAG).snapshotId();
+
+        TableMetadata reply = send(OLD, """
+                {"requirements": [{"type": "assert-ref-snapshot-id", "ref": "%s", "snapshot-id": %d}],
+                 "updates": [{"action": "set-properties", "updates": {"owner": "etl"}}]}""".formatted(TAG, head));
+
+        assertThat(reply.refs()).containsKey(TAG);
+        assertThat(table.refs()).as("what newer libraries see").doesNotContainKey(TAG);
     }
 
     @Test
@@ -185,28 +205,24 @@ class HeadTagTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(value = "A metadata file does not show that the tag is due", withExceptions = AssertionError.class)
     void theTagComesBackWithMainAfterARegister() {
         expire(OLD);
         removeRef(SnapshotRef.MAIN_BRANCH);
         registerAgain();
         table.refresh();
 
-        append();
+        long head = append();
 
-        assertTagIsAtHead();
+        assertThat(loadAsOld().snapshot(TAG).snapshotId()).isEqualTo(head);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The tag returns with the commit, and the expiry deletes its files before that",
-            withExceptions = AssertionError.class)
     void anExpiryInTheTransactionThatBringsMainBackHasASecondRef() {
         expire(OLD);
         removeRef(SnapshotRef.MAIN_BRANCH);
-        table.refresh();
+        catalog.failOver();
 
-        Transaction transaction = table.newTransaction();
+        Transaction transaction = loadAsOld().newTransaction();
         transaction.newAppend().appendFile(Lake.file(table)).commit();
 
         assertThat(transaction.table().refs()).hasSize(2);
@@ -264,7 +280,7 @@ class HeadTagTest extends OnOneTable {
     }
 
     private Map<String, SnapshotRef> refsAfterExpiryInATransaction() {
-        Transaction transaction = table.newTransaction();
+        Transaction transaction = loadAsOld().newTransaction();
         transaction
                 .expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)
@@ -305,14 +321,24 @@ class HeadTagTest extends OnOneTable {
         send(version, expiry.request().toString());
     }
 
-    private void send(String version, String body) {
-        TestCatalog.metadata(catalog.owner.handle(new Request(
+    private Table loadAsOld() {
+        TableMetadata loaded = TestCatalog.metadata(get(Operation.LOAD_TABLE, library(OLD)));
+        return new BaseTable(new Prepared(loaded, catalog.io), NAME.name());
+    }
+
+    private TableMetadata send(String version, String body) {
+        TableMetadata reply = TestCatalog.metadata(catalog.owner.handle(new Request(
                 Operation.COMMIT_TABLE,
                 TestCatalog.NAMESPACE,
                 NAME.name(),
-                Map.of("library", "Apache Iceberg " + version + " (commit 0)"),
+                library(version),
                 body.getBytes(UTF_8),
                 catalog.caller("stock", null, null))));
         table.refresh();
+        return reply;
+    }
+
+    private static Map<String, String> library(String version) {
+        return Map.of("library", "Apache Iceberg " + version + " (commit 0)");
     }
 }

@@ -38,6 +38,7 @@ import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Head;
+import io.waybill.tables.state.HeadTag;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
@@ -108,11 +109,19 @@ public final class TableReads {
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
             }
-            Reply reply = show(table, refsOnly, configField(managed && !request.flag(DEFINITION)), tag);
+            Reply reply =
+                    show(shownTo(request, table), refsOnly, configField(managed && !request.flag(DEFINITION)), tag);
             return request.flag(DEFINITION)
                     ? reply.with(DEFINITION, definitionOf(ledger.rows(), table.id(), table.head(), managed))
                     : reply;
         });
+    }
+
+    /** No library that needs the {@link HeadTag} sends ETags, so those need not tell the two apart. */
+    private TableState shownTo(Request request, TableState table) {
+        return request.sender().cleansUpByRefs()
+                ? HeadTag.shownIn(table, new Lineage(table.id(), new Overlay(ledger.rows(), List.of())))
+                : table;
     }
 
     /** Tells one definition of one table from all others. An append changes it only by a file in a new directory. */
@@ -256,22 +265,24 @@ public final class TableReads {
      *
      * @param named where the request itself says that the file is
      */
-    public Reply afterCommit(Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
+    public Reply afterCommit(
+            Request request, Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
         if (made != null && made.head().file() == null) {
             // Its history has outgrown its file. If this commit set a retention, that may make room.
             Optional.ofNullable(Changed.of(ledger.rows(), made.id()))
                     .ifPresent(table -> new Expirer(ledger, pipeline).expire(table, new Transaction(ledger.rows())));
         }
-        return pipeline.untilDecided(() -> asLeftBy(receipt, named, made, mayRead));
+        return pipeline.untilDecided(() -> asLeftBy(request, receipt, named, made, mayRead));
     }
 
-    private Reply asLeftBy(Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
+    private Reply asLeftBy(
+            Request request, Receipt receipt, List<String> named, @Nullable TableState made, LongPredicate mayRead) {
         TableState table = made != null ? made : pipeline.committed(receipt.tableId());
         if (table == null || (made == null && Dropped.isPastItsDay(ledger, receipt.tableId()))) {
             throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
         }
         if (table.head().version() == receipt.version() && table.head().file() != null) {
-            return show(table);
+            return show(shownTo(request, table));
         }
         for (String location : Sets.newLinkedHashSet(
                 Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
@@ -289,7 +300,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted(
                     "Its own version has no file, and the caller may not read a later one", receipt);
         }
-        return show(later);
+        return show(shownTo(request, later));
     }
 
     private boolean namesMissingLists(byte[] file, TableState now) {

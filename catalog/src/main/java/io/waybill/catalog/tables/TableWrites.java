@@ -38,7 +38,6 @@ import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.StandardCommit;
 import io.waybill.tables.commit.append.Append;
 import io.waybill.tables.commit.compat.LooseJson;
-import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.register.Import;
 import io.waybill.tables.commit.validation.SentChecks;
@@ -345,12 +344,8 @@ public final class TableWrites {
                 ? RebaseConsent.WITHHELD
                 : new RebaseConsent(
                         caller.rebase(), caller.principal().name(), Inherited.current(ledger, name.namespace())::get);
-        Sender sender = new Sender(
-                request.parameters().getOrDefault("library", ""),
-                request.caller().key() != null,
-                request.flag("sees-all-history"));
-        StandardCommit change =
-                new StandardCommit(update, aged ? null : SentChecks.in(json), consent, needsFile, sender, snapshots);
+        StandardCommit change = new StandardCommit(
+                update, aged ? null : SentChecks.in(json), consent, needsFile, request.sender(), snapshots);
         return new TableChange(name, change.createsTable() ? Naming.ASSERT_CREATE : Naming.KEEP, change);
     }
 

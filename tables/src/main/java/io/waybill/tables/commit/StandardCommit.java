@@ -334,7 +334,14 @@ public final class StandardCommit implements Change {
     /** One that finds nothing to remove sends no updates, and still cleans up after any other that overlaps it. */
     private boolean isOldExpiry() {
         return sender.cleansUpByRefs()
-                && (updates.isEmpty() || updates.stream().anyMatch(MetadataUpdate.RemoveSnapshots.class::isInstance));
+                && (updates.isEmpty() || updates.stream().anyMatch(StandardCommit::mayBeExpirys));
+    }
+
+    /** An expiry may remove only refs, but never main or the head tag. */
+    private static boolean mayBeExpirys(MetadataUpdate update) {
+        return update instanceof MetadataUpdate.RemoveSnapshots
+                || (update instanceof MetadataUpdate.RemoveSnapshotRef remove
+                        && !Set.of(SnapshotRef.MAIN_BRANCH, HeadTag.NAME).contains(remove.name()));
     }
 
     /** Checks the requirements, and returns the branches that have moved on and that the commit may be rebased onto. */
@@ -343,6 +350,9 @@ public final class StandardCommit implements Change {
         for (AssertRefSnapshotID assertion : requirements.check(draft)) {
             String branch = assertion.refName();
             SnapshotRef ref = draft.refs().get(branch);
+            if (ref == null && branch.equals(HeadTag.NAME) && sender.cleansUpByRefs()) {
+                continue; // It was only shown, and an expiry of specs asserts every ref.
+            }
             if (!branches.containsValue(branch) || ref == null || ref.isTag() || !buildsOn(assertion)) {
                 throw Requirements.failed(assertion, draft, "");
             }

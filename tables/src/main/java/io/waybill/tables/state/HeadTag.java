@@ -1,6 +1,8 @@
 package io.waybill.tables.state;
 
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.SnapshotRef;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,63 @@ public final class HeadTag {
         draft.lineage().rows().put(dueKey(draft), new byte[0]);
     }
 
+    /**
+     * The table as such a library is to see it. In a transaction it deletes files after nothing but a load, so it is shown the
+     * tag before any commit has set it. An unbroken history goes without: one ref does no harm there, and with two the
+     * transaction would fail at its first conflict.
+     */
+    public static TableState shownIn(TableState table, Lineage lineage) {
+        HistoryList history = table.list(ListKind.SNAPSHOTS);
+        if (table.refs().containsKey(NAME) || history.size() == 0 || isSafeWithOneRef(table, lineage)) {
+            return table;
+        }
+        Long head = headToFollow(table.refs());
+        if (head == null && table.head().window() != null && PlaceholderSnapshot.isShownIn(table)) {
+            return table; // Its placeholder has a tag.
+        }
+        long tagged = head != null
+                ? head
+                : history.newest(1, table.head().version()).stream()
+                        .findFirst()
+                        .orElseThrow()
+                        .snapshotId();
+        Map<String, SnapshotRef> refs = new LinkedHashMap<>(table.refs());
+        refs.put(NAME, on(tagged));
+        return new TableState(
+                table.id(),
+                table.head(),
+                table.definition(),
+                refs,
+                table.lists(),
+                head != null
+                        ? table.excerpt()
+                        : new AtomicReference<>(table.excerpt().get()));
+    }
+
+    /** Whether main is the only ref, its chain of parents has every snapshot, and there can be no Puffin file of vectors. */
+    private static boolean isSafeWithOneRef(TableState table, Lineage lineage) {
+        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
+        if (main == null || table.refs().size() > 1 || table.definition().formatVersion() >= 3) {
+            return false;
+        }
+        HistoryList history = table.list(ListKind.SNAPSHOTS);
+        Lineage.Landed last = lineage.landed(main.snapshotId());
+        Lineage.Landed first = history.streamFrom(0)
+                .findFirst()
+                .map(it -> lineage.landed(it.snapshotId()))
+                .orElse(null);
+        return history.size() == 1
+                || (first != null
+                        && last != null
+                        && last.serial() == table.head().snapshotsAdded()
+                        && last.runStart() <= first.serial()
+                        && last.serial() - first.serial() + 1 == history.size());
+    }
+
+    private static SnapshotRef on(long snapshotId) {
+        return SnapshotRef.tagBuilder(snapshotId).maxRefAgeMs(FOREVER).build();
+    }
+
     public static boolean is(String name, @Nullable SnapshotRef ref) {
         return name.equals(NAME)
                 && ref != null
@@ -49,9 +108,9 @@ public final class HeadTag {
     }
 
     private static void place(Draft draft) {
-        Long head = headToFollow(draft);
+        Long head = headToFollow(draft.refs());
         if (head != null && !head.equals(draft.headOf(NAME))) {
-            draft.setRef(NAME, SnapshotRef.tagBuilder(head).maxRefAgeMs(FOREVER).build());
+            draft.setRef(NAME, on(head));
         } else if (head == null) {
             // As after a REPLACE without rows. By itself it would keep the old rows for ever.
             setAtEnd(draft);
@@ -66,11 +125,11 @@ public final class HeadTag {
     }
 
     /** Where there is no main, the library takes any single ref for it. */
-    private static @Nullable Long headToFollow(Draft draft) {
-        Long main = draft.headOf(SnapshotRef.MAIN_BRANCH);
+    private static @Nullable Long headToFollow(Map<String, SnapshotRef> refs) {
+        SnapshotRef main = refs.get(SnapshotRef.MAIN_BRANCH);
         return main != null
-                ? main
-                : draft.refs().entrySet().stream()
+                ? Long.valueOf(main.snapshotId())
+                : refs.entrySet().stream()
                         .filter(it -> !it.getKey().equals(NAME))
                         .map(Map.Entry::getValue)
                         .map(SnapshotRef::snapshotId)
