@@ -11,4 +11,6 @@
 - **Cost:** a local file's real path, and each local root's, is resolved at its commit. A table whose own location leads through such a link takes no new file until that is
   changed. The collector resolves each local name that it reads. After the upgrade, tables with local files are surveyed once more, and remembered differences are read again. None of this was timed.
 - **First fix:** it looked only for one surplus slash, and resolved links only at a commit. The collector still deleted a file that was live with three slashes or through a link.
-- **Left:** two tables that reach one place outside the warehouse through two links, and a link outside the warehouse that leads into it. Each has an expected failure in `TwinNamesTest`.
+- **Links outside:** a name outside the warehouse is resolved too, since it may lead in. Two tables may also reach one place outside through two links, which the index cannot show.
+  So the collector and purges delete nothing behind a link that leads out, unless that link is a warehouse location itself. Entering real paths in the index was not taken: every commit would need storage there.
+- **Left:** a link that the node cannot see.

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** MinIO takes {@code s3://bucket//key} for {@code s3://bucket/key}, in a warehouse that is a whole bucket. */
 class TwinNamesTest {
@@ -105,7 +104,6 @@ class TwinNamesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The catalog resolves no name outside the warehouse", withExceptions = AssertionError.class)
     void theCollectorSparesAFileThatIsLiveThroughALinkFromOutside(@TempDir Path lake, @TempDir Path outside)
             throws IOException {
         Path link = Files.createSymbolicLink(outside.resolve("lake"), lake);
@@ -115,9 +113,6 @@ class TwinNamesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The index of directories has no place outside the warehouse to which a link leads",
-            withExceptions = AssertionError.class)
     void theCollectorSparesAFileOutsideThatTwoTablesReachThroughTwoLinks(@TempDir Path lake, @TempDir Path disk)
             throws IOException {
         Path first = Files.createSymbolicLink(lake.resolve(TestCatalog.NAMESPACE.toString()), disk);
@@ -127,6 +122,32 @@ class TwinNamesTest {
         assertSparedInARegisteredTableUnder(
                 lake.toString(),
                 name -> second.resolve(first.relativize(onDisk(name))).toString());
+    }
+
+    @Test
+    void theCollectorSparesAFileThatARegisteredTableHasThroughALinkFromOutside(
+            @TempDir Path lake, @TempDir Path outside) throws IOException {
+        Path link = Files.createSymbolicLink(outside.resolve("lake"), lake);
+        serve(false, lake.toString());
+
+        assertSparedInARegisteredTableUnder(
+                lake.toString(),
+                name -> link.resolve(lake.relativize(onDisk(name))).toString());
+    }
+
+    @Test
+    void theCollectorDeletesBehindALinkThatIsAWarehouseItself(@TempDir Path lake, @TempDir Path disk)
+            throws IOException {
+        Path link = Files.createSymbolicLink(lake.resolve(TestCatalog.NAMESPACE.toString()), disk);
+        serve(lake.toString(), link.toString());
+        Table table = managed("t");
+        DataFile file = Lake.file(table);
+        onDisk(file.location());
+        addAndDelete(table, file);
+
+        collect();
+
+        assertThat(catalog.files).doesNotContain(file.location());
     }
 
     private void assertSparedInARegisteredTableUnder(String root, UnaryOperator<String> secondName) {
@@ -200,7 +221,11 @@ class TwinNamesTest {
     }
 
     private void serve(String... roots) {
-        Settings settings = new Settings(List.of(roots), true, 64 << 20, 1000);
+        serve(true, roots);
+    }
+
+    private void serve(boolean checksDataFiles, String... roots) {
+        Settings settings = new Settings(List.of(roots), checksDataFiles, 64 << 20, 1000);
         catalog.owner = new Catalog(
                 catalog.ledger, catalog.io, settings, Platform.system(), request -> catalog.owner.handle(request));
     }

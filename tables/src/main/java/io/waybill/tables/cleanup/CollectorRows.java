@@ -27,8 +27,11 @@ import org.jspecify.annotations.Nullable;
 public record CollectorRows(Ledger ledger, long tableId) {
     private static final int ROWS_PER_COMMAND = 1000;
 
-    /** Begins a difference that has the hashes of its files' identities too. An earlier release takes it for one more hash. */
-    private static final long WITH_IDENTITIES = 0;
+    /**
+     * Begins a difference that has the hashes of its files' identities too. It was 0 while no name outside the warehouse was
+     * resolved. An earlier release takes it for one more hash.
+     */
+    private static final long WITH_IDENTITIES = 1;
 
     /**
      * Says that a version had landed by a time. Expiries are dated so, after the fact, because a command can reach the log

@@ -20,7 +20,7 @@ final class Links {
 
     /**
      * Refuses a name that leads through a link to another place in the warehouse. A root may be a link, and a link may lead
-     * out, as to another disk, since the files there have no other name inside.
+     * out, as to another disk, where the catalog deletes nothing.
      */
     static void requireOwnName(String location, List<String> roots) {
         String name = Locations.canonical(location);
@@ -33,8 +33,20 @@ final class Links {
 
     /** The name in the warehouse of the place to which a path leads. It is the path itself unless that is refused. */
     static String ownName(String path, List<String> roots) {
+        List<Path> names = ownNames(path, roots);
+        return names.isEmpty() || names.contains(Path.of(path))
+                ? path
+                : names.getFirst().toString();
+    }
+
+    /** Whether every other name for a path's file would be refused, or traced back to this one. */
+    static boolean isOnlyOwnName(String path, List<String> roots) {
+        return ownNames(path, roots).equals(List.of(Path.of(path)));
+    }
+
+    private static List<Path> ownNames(String path, List<String> roots) {
         Path real = realPathOf(Path.of(path));
-        List<Path> ownNames = roots.stream()
+        return roots.stream()
                 .map(Locations::canonical)
                 .filter(root -> root.startsWith("/"))
                 .map(Path::of)
@@ -44,19 +56,15 @@ final class Links {
                         names.accept(root.resolve(realRoot.relativize(real)));
                     }
                 })
+                .distinct()
                 .toList();
-        return ownNames.isEmpty() || ownNames.contains(Path.of(path))
-                ? path
-                : ownNames.getFirst().toString();
     }
 
     /** Follows links as far as the node may look. It cannot delete in a directory that is closed to it either. */
     static Path realPathOf(Path path) {
         try {
             return path.toRealPath();
-        } catch (NoSuchFileException _) {
-            return path;
-        } catch (AccessDeniedException _) {
+        } catch (NoSuchFileException | AccessDeniedException _) {
             Path parent = path.getParent();
             return parent == null ? path : realPathOf(parent).resolve(path.getFileName());
         } catch (IOException e) {

@@ -135,14 +135,26 @@ public final class Warehouse {
         return name.equals(Locations.canonical(location)) ? location : name;
     }
 
-    /** Whether both a name and the file to which it leads are in or below some directories. */
+    /**
+     * Whether both a name and the file to which it leads are in or below some directories. One that a link leads out of the
+     * warehouse is not, since another table may reach it through a second link.
+     */
     public boolean liesIn(List<String> directories, String location) {
         Predicate<String> isInside = name -> directories.stream().anyMatch(it -> Locations.isUnder(it, name));
-        return isInside.test(location) && isInside.test(withoutLinks(location));
+        if (!isInside.test(location)) {
+            return false;
+        }
+        String own = withoutLinks(location);
+        return isInside.test(own) && (!mayBeLinked(own) || Links.isOnlyOwnName(Locations.canonical(own), roots));
     }
 
+    /** A name outside the warehouse may lead into it. */
     private boolean mayBeLinked(String location) {
-        return Locations.canonical(location).startsWith("/") && contains(location) && Locations.isStorable(location);
+        return isLocal(location) && roots.stream().anyMatch(Warehouse::isLocal) && Locations.isStorable(location);
+    }
+
+    private static boolean isLocal(String location) {
+        return Locations.canonical(location).startsWith("/");
     }
 
     public void requireInside(String location) {
