@@ -6,5 +6,6 @@
 - **Fix:** the drop also notes each directory that the table has shared with another. Its other directories stay out, so the drop of an unrelated table stops no deletion.
 - **Test:** `DroppedClonesTest`.
 - **Cost:** a few reads and writes for each shared directory. A restored cluster never deletes there. A drop gets 503 if the table begins to share a directory meanwhile.
-- **Still open:** the drop goes by the index of directories, which lacks those of a history that the catalog has yet to read, or cannot. Noting the whole warehouse then, as an unregister does, was rejected:
-  one drop of such a table would stop all deletions in every restored cluster. Reading the history during the drop was not tried. `theFileOfATableWhoseHistoryIsUnreadStays` is expected to fail.
+- **An unread history** is missing from the index of directories, so the drop first reads it, as an unregister does. That makes such a drop slower. `theFileOfATableWhoseHistoryIsUnreadStays` failed before.
+- **Still open:** a history that cannot be read. Noting the whole warehouse then was rejected: one drop of an encrypted or damaged table would stop all deletions in every restored cluster, for good.
+  `theFileOfATableWhoseHistoryCannotBeReadStays` is expected to fail.

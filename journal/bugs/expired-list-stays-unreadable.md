@@ -11,6 +11,6 @@
 
 The note is not taken back at once after an expiry, since a backup or a reader may still have the snapshot. It goes an hour after the backups' horizon has passed the first clean survey.
 
-**Left.** A purge that falls due before that survey still leaves its files. `StalledDeletionTest.aPurgeThatFallsDueJustAfterSuchAnExpiryDeletesItsFiles` is expected to fail.
+**Later.** [A purge that fell due before that survey](purge-trusts-a-stale-survey.md) still left its files.
 
 **Test.** `StalledDeletionTest.aListInAFormerBucketHoldsNothingUpOnceItHasExpired`.

@@ -12,7 +12,10 @@ By reading, purges free nothing either, a file in a namespace's folder does this
 
 **Not taken.** A key of another kind. A node of the last release would not find it, and would take the table's manifests for overwritten.
 
-**Open,** rank 2. An entry that an earlier release wrote still covers all below it, since nothing tells it from a former location's.
-A survey could show that no retained snapshot has a file below, but not that no backup's has. `aLooseFileThatAnEarlierReleaseEnteredHoldsUpNoOtherTable` is expected to fail.
+**An earlier release's entry** looks like a former location's. Every six hours a node looks for such entries that have another table below them (`Footprints.narrow`).
+It enters the directory of each of the table's files and dates the entry. Once no reader, backup or restore point is older than that, the entry becomes shallow.
+`aLooseFileThatAnEarlierReleaseEnteredHoldsUpNoOtherTable` failed before, and `aFileBelowAnotherTablesFormerDirectoryStays` guards the other side.
+
+**Left.** The entry of a table that is dropped or erased first stays as it is, and so do the files that fall due before the entry is narrowed.
 
 **Test.** `StalledDeletionTest.aFileAtTheTopOfTheWarehouseHoldsUpNoOtherTable` and `aFileAtTheTopOfTheWarehouseHoldsNothingUpOnceItsTableIsErased`.

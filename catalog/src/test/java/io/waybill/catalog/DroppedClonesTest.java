@@ -44,10 +44,20 @@ class DroppedClonesTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A plain drop notes only the directories that the catalog already knows",
-            withExceptions = AssertionError.class)
     void theFileOfATableWhoseHistoryIsUnreadStays() {
+        assertItStaysThoughTheIndexLacksIt(() -> {});
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A plain drop notes only the directories that the catalog can find out",
+            withExceptions = AssertionError.class)
+    void theFileOfATableWhoseHistoryCannotBeReadStays() {
+        assertItStaysThoughTheIndexLacksIt(
+                () -> warehouse.client.io.addFile(clone.currentSnapshot().manifestListLocation(), new byte[1]));
+    }
+
+    private void assertItStaysThoughTheIndexLacksIt(Runnable beforeTheDrop) {
         collectAfterAForgottenDrop(ledger -> {
             clone.newAppend().appendFile(file).commit();
             long id = Names.tableId(ledger.rows().get(Names.key(TableIdentifier.of("db", "clone"))));
@@ -61,6 +71,7 @@ class DroppedClonesTest extends OnASharedWarehouse {
             Footprint.addUnknown(unread, id);
             edits.addAll(unread.edits().all());
             ledger.propose(new Command(null, List.of(), edits)).join();
+            beforeTheDrop.run();
         });
 
         assertThat(warehouse.client.files).contains(file.location());

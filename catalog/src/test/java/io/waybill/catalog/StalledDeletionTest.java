@@ -12,6 +12,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.files.Locations;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.AccessDeniedException;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.iceberg.AppendFiles;
@@ -39,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What may keep a managed table's erased file in storage, and what may not. */
 class StalledDeletionTest {
@@ -81,9 +82,6 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A purge gives up beside a table that was unreadable at its last survey",
-            withExceptions = AssertionError.class)
     void aPurgeThatFallsDueJustAfterSuchAnExpiryDeletesItsFiles() {
         Table registered = registerTableWhoseOldList(_ -> "s3://former/list.avro");
         List<String> erased = erase(1);
@@ -244,25 +242,38 @@ class StalledDeletionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Its entry is that of a table's former location, which covers all below it",
-            withExceptions = AssertionError.class)
     void aLooseFileThatAnEarlierReleaseEnteredHoldsUpNoOtherTable() {
         addToAnotherTable("/seed.parquet");
-        Packer entries = new Packer()
-                .tag('L')
-                .raw((catalog.warehouse + "/").getBytes(UTF_8))
-                .tag(0);
-        List<Edit> withoutFlags = new ArrayList<>();
-        catalog.ledger
-                .rows()
-                .scan(
-                        entries.pack(),
-                        entries.packEnd(),
-                        (key, row) -> withoutFlags.add(new Edit.Put(key, Arrays.copyOf(row, row.length - 1))));
-        catalog.ledger.propose(new Command(null, List.of(), withoutFlags)).join();
+        widenEntriesAtTheTop();
 
         assertAnErasedFileGoes();
+    }
+
+    /** It got no entry of its own, since the whole warehouse was that table's directory then. */
+    @Test
+    void aFileBelowAnotherTablesFormerDirectoryStays() {
+        String shared = erase(1).getFirst();
+        addToAnotherTable("/seed.parquet");
+        catalog.table("other", "engine").newAppend().appendFile(fileAt(shared)).commit();
+        widenEntriesAtTheTop();
+        editEntries(Locations.directoryOf(shared), (key, _) -> new Edit.Delete(key));
+
+        sweepForDays();
+
+        assertThat(catalog.load("t").snapshots()).hasSize(1);
+        assertThat(catalog.io.fileExists(shared)).isTrue();
+    }
+
+    private void widenEntriesAtTheTop() {
+        editEntries(catalog.warehouse + "/", (key, row) -> new Edit.Put(key, Arrays.copyOf(row, row.length - 1)));
+    }
+
+    private void editEntries(String directory, BiFunction<byte[], byte[], Edit> edit) {
+        Packer entries = new Packer().tag('L').raw(directory.getBytes(UTF_8)).tag(0);
+        List<Edit> edits = new ArrayList<>();
+        catalog.ledger.rows().scan(entries.pack(), entries.packEnd(), (key, row) -> edits.add(edit.apply(key, row)));
+        checkState(!edits.isEmpty());
+        catalog.ledger.propose(new Command(null, List.of(), edits)).join();
     }
 
     /** The storage deletes in bulk, as S3 does. */

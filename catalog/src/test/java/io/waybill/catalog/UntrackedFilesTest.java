@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
 import org.apache.iceberg.DataFile;
+import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StatisticsFile;
@@ -51,23 +52,32 @@ class UntrackedFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The collector finds a file only through the manifests that name it",
-            withExceptions = AssertionError.class)
     void aFileIsCollectedThoughAnEngineHasDeletedItsManifests() {
         manage();
         table.newDelete().deleteFile(rows).commit();
-        Snapshot second = table.currentSnapshot();
         table.newAppend().commit();
-        call(Operation.COMMIT_TABLE, """
-                {"requirements": [], "updates": [{"action": "remove-snapshots", "snapshot-ids": [%d, %d]}]}""".formatted(first.snapshotId(), second.snapshotId()));
-        for (Snapshot expired : List.of(first, second)) {
-            expired.allManifests(catalog.io).forEach(manifest -> catalog.io.deleteFile(manifest.path()));
-        }
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.METADATA_ONLY)
+                .commit();
+        assertThat(catalog.files).contains(rows.location()).doesNotContain(first.manifestListLocation());
 
         collect();
 
         assertThat(catalog.files).doesNotContain(rows.location());
+    }
+
+    @Test
+    void aFileThatAnEnginesExpiryHandsOverStaysForATag() {
+        manage();
+        table.manageSnapshots().createTag("keep", first.snapshotId()).commit();
+        table.newDelete().deleteFile(rows).commit();
+        table.newAppend().commit();
+        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+
+        collect();
+
+        assertThat(catalog.files).contains(rows.location());
     }
 
     private Prepared analyze() {

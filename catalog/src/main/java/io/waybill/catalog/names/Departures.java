@@ -8,9 +8,11 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +63,15 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
      * notices cover only the directories that it shares, which this returns. Elsewhere they would just stop later tables' deletions.
      */
     public Set<String> noteDrop(long tableId, String uuid) {
+        try {
+            Footprints.surveyNow(tableId, ledger, warehouse);
+        } catch (StorageException e) {
+            // Such a table holds up every deletion, and its drop is the way to end that.
+            LOG.warn(
+                    "Table {} is dropped with its history unread: {}",
+                    tableId,
+                    MetadataJson.quote(String.valueOf(e.getMessage())));
+        }
         List<String> shared = sharedDirectories(new Overlay(ledger.rows(), List.of()), tableId);
         write(notices(uuid, shared));
         return Set.copyOf(shared);

@@ -19,6 +19,7 @@ import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Grace;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.TableState;
@@ -47,8 +48,13 @@ public final class Footprints {
     /** That row's value, once those with local files have been entered where their symbolic links lead. */
     private static final byte[] EVERY_LINK = {1};
 
-    private static final List<Edit> ENTERED =
-            List.of(new Edit.Put(COMPLETE, EDITION), new Edit.Put(EVERY_LIST, EVERY_LINK));
+    /** Says that this has included links outside the warehouse. A node of an earlier release would undo a new value above. */
+    private static final byte[] OUTER_LINKS = Bytes.concat(EVERY_LIST, new byte[1]);
+
+    private static final List<Edit> ENTERED = List.of(
+            new Edit.Put(COMPLETE, EDITION),
+            new Edit.Put(EVERY_LIST, EVERY_LINK),
+            new Edit.Put(OUTER_LINKS, new byte[0]));
 
     private static final Logger LOG = LoggerFactory.getLogger(Footprints.class);
 
@@ -118,7 +124,8 @@ public final class Footprints {
         Parallel.await(ledger.sync());
         if (!Arrays.equals(ledger.rows().get(COMPLETE), EDITION)) {
             enter(Uuids.allTables(ledger.rows()), ledger);
-        } else if (!Arrays.equals(ledger.rows().get(EVERY_LIST), EVERY_LINK)) {
+        } else if (!Arrays.equals(ledger.rows().get(EVERY_LIST), EVERY_LINK)
+                || ledger.rows().get(OUTER_LINKS) == null) {
             boolean lacksLists = ledger.rows().get(EVERY_LIST) == null;
             enter(
                     Uuids.allTables(ledger.rows()).stream()
@@ -185,6 +192,44 @@ public final class Footprints {
             rows.delete(mark);
         }
         write(rows, new Condition.StartsWith(mark, row), ledger);
+    }
+
+    /**
+     * Makes a table's {@linkplain Footprint.Wide wide} entries shallow, in two calls. The first enters where its files are. The
+     * second waits for the readers, backups and restore points that may have snapshots which had expired by then.
+     */
+    public static void narrow(long tableId, Ledger ledger, Warehouse warehouse) {
+        TableState table =
+                Footprint.wideEntries(ledger.rows(), tableId).isEmpty() ? null : TableState.read(ledger, tableId, null);
+        Overlay rows = new Overlay(ledger.rows(), List.of());
+        if (table == null || Dropped.isDropped(ledger.rows(), tableId) || Footprint.mayBeAnywhere(rows, tableId)) {
+            return;
+        }
+        List<Footprint.Wide> entries = Footprint.wideEntries(ledger.rows(), tableId);
+        List<Footprint.Wide> unsurveyed =
+                entries.stream().filter(it -> it.surveyedMillis() == 0).toList();
+        long before = BackupHolds.horizon(ledger) - Grace.USUAL.millis();
+        for (Footprint.Wide entry : entries) {
+            if (entry.surveyedMillis() != 0 && entry.surveyedMillis() < before) {
+                // A table that takes the directory again removes the time.
+                Parallel.await(ledger.propose(new Command(
+                        null,
+                        List.of(new Condition.StartsWith(entry.key(), entry.row())),
+                        List.of(new Edit.Put(entry.key(), entry.shallow())))));
+            }
+        }
+        if (unsurveyed.isEmpty()) {
+            return;
+        }
+        FootprintScan scan = scan(table, rows, ledger, warehouse);
+        Head later = Head.read(ledger.rows(), tableId);
+        if (scan.obstacle() == null
+                && scan.loss() == null
+                && later != null
+                && later.definedAt() == table.head().definedAt()) {
+            unsurveyed.forEach(entry -> rows.put(entry.key(), entry.surveyedAt(ledger.now())));
+            write(rows, new Condition.StartsWith(unsurveyed.getFirst().key(), new byte[0]), ledger);
+        }
     }
 
     private static FootprintScan scan(TableState table, Overlay rows, Ledger ledger, Warehouse warehouse) {

@@ -70,6 +70,7 @@ final class Deleter {
 
     private static final Duration SURVEY_PER_SWEEP = Duration.ofSeconds(15);
     private static final Duration LEAST_SURVEY_PAUSE = Duration.ofMinutes(1);
+    private static final Duration NARROWING_PAUSE = Duration.ofHours(6);
     /** Unreadable tables are read again for no more than a hundredth of the time. */
     private static final int PAUSE_PER_SURVEY = 100;
 
@@ -86,6 +87,9 @@ final class Deleter {
 
     private long nextLock;
     private long nextSurveyMillis;
+    private long nextNarrowingMillis;
+    /** When the last whole survey of the unreadable tables began. */
+    private volatile long surveyedMillis;
 
     Deleter(Ledger ledger, Pipeline pipeline, Warehouse warehouse, PacedStorage storage) {
         this.ledger = ledger;
@@ -102,7 +106,7 @@ final class Deleter {
     }
 
     /** Learns now and then which unreadable tables have ceased to be. */
-    void surveyUnreadableTables() {
+    synchronized void surveyUnreadableTables() {
         long start = ledger.now();
         if (start < nextSurveyMillis) {
             return;
@@ -111,12 +115,21 @@ final class Deleter {
         Footprint.searchUnreadable(ledger.rows(), tables::add);
         try {
             tables.forEach(table -> Footprints.surveyAgain(table.tableId(), ledger, warehouse));
+            surveyedMillis = start;
         } finally {
             nextSurveyMillis = start + LEAST_SURVEY_PAUSE.toMillis() + PAUSE_PER_SURVEY * (ledger.now() - start);
         }
     }
 
-    /** The first such table. What storage refuses of one that is being purged matters to no other. */
+    /** Now and then, lets go of the tables that lie below a directory of another's, where that has no file. */
+    void narrowEntries() {
+        if (ledger.now() >= nextNarrowingMillis) {
+            nextNarrowingMillis = ledger.now() + NARROWING_PAUSE.toMillis();
+            Uuids.allTables(ledger.rows()).forEach(tableId -> Footprints.narrow(tableId, ledger, warehouse));
+        }
+    }
+
+    /** The first unreadable table that is wanted. What storage refuses of one that is being purged matters to no other. */
     @Nullable
     Unreadable findUnreadable(Predicate<Unreadable> wanted) {
         List<Unreadable> found = new ArrayList<>();
@@ -275,9 +288,7 @@ final class Deleter {
         boolean sparesAll = dropped.wasPostponed(ledger.rows())
                 || mayHaveLeftBeforeRestore(
                         table.id(), table.definition().metadata().uuid(), own);
-        // A purge spares files for good beside an unreadable table, so it waits while there is hope for each of them.
-        if (findUnreadable(other -> other.tableId() != table.id()) != null
-                && findUnreadable(other -> other.tableId() != table.id() && other.isLasting()) == null) {
+        if (waitsForUnreadableTables(dropped)) {
             return Purge.Result.REFUSED;
         }
         Supplier<List<String>> unshared =
@@ -295,6 +306,17 @@ final class Deleter {
                 MetadataJson.quote(table.definition().metadata().location()),
                 spared.stream().map(MetadataJson::quote).toList());
         return result;
+    }
+
+    /** A purge spares files for good beside an unreadable table, so it waits until a fresh survey leaves no hope for one. */
+    private boolean waitsForUnreadableTables(Dropped dropped) {
+        Predicate<Unreadable> isOther = table -> table.tableId() != dropped.tableId();
+        if (findUnreadable(isOther) == null) {
+            return false;
+        }
+        surveyUnreadableTables();
+        return surveyedMillis < dropped.atMillis() + Dropped.RETENTION.toMillis()
+                || findUnreadable(isOther.and(Unreadable::isLasting)) == null;
     }
 
     /**

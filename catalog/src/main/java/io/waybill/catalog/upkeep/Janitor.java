@@ -230,6 +230,7 @@ public final class Janitor {
             // Even with nothing to delete: until then, an overwritten manifest cannot be told from a sound one.
             var _ = deleter.prepare();
             attempt(deleter::surveyUnreadableTables);
+            attempt(deleter::narrowEntries);
         }
         if (ledger.now() < nextGarbageMillis) {
             return;

@@ -162,7 +162,7 @@ public final class Footprint {
 
     private static void add(Overlay rows, long tableId, byte[] key, boolean isShallow) {
         byte[] row = rows.get(key);
-        if (row == null || (isShallow(row) && !isShallow)) {
+        if (row == null || (!isShallow && !Arrays.equals(row, row(tableId, false)))) {
             rows.put(key, row(tableId, isShallow));
             rows.put(RowKind.FOOTPRINT.of(tableId).raw(key).pack(), new byte[0]);
         }
@@ -185,6 +185,51 @@ public final class Footprint {
         }
         Definition.Placement table = Definition.placement(rows, new Unpacker(row).number());
         return table != null && table.territory().contains(directory + "/");
+    }
+
+    /**
+     * An entry that covers other tables below a directory which is not its table's own. It was once, or an earlier release
+     * has entered it for a single file.
+     */
+    public record Wide(long tableId, byte[] key, byte[] row) {
+        /** When a survey had entered the directory of each of the table's files, or 0. */
+        public long surveyedMillis() {
+            Unpacker in = new Unpacker(row);
+            var _ = in.number();
+            return in.hasMore() && !in.flag() ? in.number() : 0;
+        }
+
+        public byte[] surveyedAt(long millis) {
+            return new Packer().number(tableId).flag(false).number(millis).pack();
+        }
+
+        public byte[] shallow() {
+            return Footprint.row(tableId, true);
+        }
+    }
+
+    public static List<Wide> wideEntries(Rows rows, long tableId) {
+        List<Wide> wide = new ArrayList<>();
+        for (String directory : Set.copyOf(directories(rows, tableId))) {
+            byte[] key = key(tableId, directory, Use.WRITTEN);
+            byte[] row = rows.get(key);
+            if (row != null && !isShallow(row) && hasAnotherBelow(rows, directory, tableId)) {
+                Definition.Placement table = Definition.placement(rows, tableId);
+                if (table != null && !table.territory().contains(directory + "/")) {
+                    wide.add(new Wide(tableId, key, row));
+                }
+            }
+        }
+        return wide;
+    }
+
+    private static boolean hasAnotherBelow(Rows rows, String directory, long tableId) {
+        AtomicBoolean found = new AtomicBoolean();
+        rows.scan(exactly(directory).packEnd(), below(directory).packEnd(), (_, row) -> {
+            found.set(new Unpacker(row).number() != tableId);
+            return !found.get();
+        });
+        return found.get();
     }
 
     /** Takes a table out of the index, and leaves {@link #ERASED} in the directories that it has shared. */

@@ -33,6 +33,9 @@ import org.apache.iceberg.SnapshotRef;
  * first or last kind is live under another name, and otherwise they become {@link DoomedFiles}.
  */
 public final class ExpiryCleanUp {
+    /** Each takes a row in the expiry's command. */
+    private static final int MAX_HANDED_OVER = 5_000;
+
     private final Set<Long> expiring;
     private final Sender sender;
     private final EagerExpiry eager;
@@ -88,6 +91,8 @@ public final class ExpiryCleanUp {
             refuse(draft.lineage(), Refusal.conflict("Another expiry has removed some of these snapshots meanwhile"));
         }
         DoomedFiles.note(draft, outlook.files);
+        // The engine may delete the manifests by which the collector would find them, and leave the files.
+        draft.discard(() -> outlook.files.stream().limit(MAX_HANDED_OVER).toList());
     }
 
     /** Unless it is a transaction's, which has deleted its files already. A refusal would only keep their snapshots. */
