@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.waybill.catalog.Lake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -149,7 +150,7 @@ class ReplacedTypesTest extends OnACluster {
         observed.refresh();
     }
 
-    /** One row of nulls, with the table's schema. */
+    /** One row of nulls, with the table's schema. A binary column gets one byte, since a null would fit a fixed one. */
     private DataFile write(FileFormat format, String codec) {
         String location = format.addExtension(observed.location() + "/data/" + UUID.randomUUID());
         var writer = new GenericFileWriterFactory.Builder(observed)
@@ -158,8 +159,12 @@ class ReplacedTypesTest extends OnACluster {
                 .build()
                 .newDataWriter(
                         observed.encryption().encrypt(observed.io().newOutputFile(location)), observed.spec(), null);
+        GenericRecord row = GenericRecord.create(observed.schema());
+        if (Types.BinaryType.get().equals(observed.schema().findType("v"))) {
+            row.setField("v", ByteBuffer.allocate(1));
+        }
         try (writer) {
-            writer.write(GenericRecord.create(observed.schema()));
+            writer.write(row);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -48,9 +50,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A column becomes required while writers and old snapshots hold rows without a value for it. */
 class RequiredColumnsTest extends OnACluster {
@@ -225,16 +227,31 @@ class RequiredColumnsTest extends OnACluster {
     }
 
     /** Trino's ORC files call a fixed column binary. */
-    @Test
-    @ExpectedToFail("A footer does not show the lengths of binary values")
-    void binaryValuesOfTheRightLengthLandInAColumnThatBecameFixed() {
-        replace(optional(1, "price", Types.BinaryType.get()));
-        DataFile file = write(FileFormat.ORC, ByteBuffer.wrap(new byte[2]));
-        replace(optional(1, "price", Types.FixedType.ofLength(2)));
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 300", "7, 2", "7, 300", "1026, 16"})
+    void binaryValuesOfTheRightLengthLandInAColumnThatBecameFixed(int rows, int length) {
+        replace(optional(1, "other", INT), optional(2, "price", Types.BinaryType.get()));
+        DataFile[] fitting = {writeLengths(rows, _ -> length), write(FileFormat.ORC, null)};
+        List<DataFile> others = List.of(
+                writeLengths(rows, _ -> length + 1),
+                writeLengths(rows + 1, row -> length + row),
+                writeLengths(rows + 1, row -> row == rows / 2 ? 0 : length),
+                writeLengths(rows + 2, row -> row < rows ? length : row == rows ? length - 1 : length + 1));
+        replace(optional(1, "other", INT), optional(2, "price", Types.FixedType.ofLength(length)));
 
-        append(file);
+        others.forEach(file -> assertThatThrownBy(() -> append(file)).hasMessageContaining("In " + file.location()));
+        Arrays.stream(fitting).forEach(this::append);
 
-        assertHolds(observed, file);
+        assertHolds(observed, fitting);
+    }
+
+    private DataFile writeLengths(int rows, IntUnaryOperator lengthAt) {
+        return writeAll(
+                FileFormat.ORC,
+                IntStream.range(0, rows)
+                        .map(lengthAt)
+                        .mapToObj(ByteBuffer::allocate)
+                        .toList());
     }
 
     /** A Spark stream keeps its first schema, and loads the table for each batch. */

@@ -1,5 +1,6 @@
 package io.waybill.tables.files;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Iterables;
@@ -400,12 +401,19 @@ public final class Warehouse {
     public byte[] readEnd(String location, int length) {
         long size = sizeOf(location).orElseThrow(() -> Refusal.badRequest("File " + location + " does not exist"));
         int count = Math.clamp(length, 0, Ints.saturatedCast(size));
-        Reservation.take(2L * count);
-        try (SeekableInputStream in = io.newInputFile(location, size).newStream()) {
-            byte[] end = new byte[count];
-            in.seek(size - count);
-            ByteStreams.readFully(in, end);
-            return end;
+        return readRange(location, size - count, count);
+    }
+
+    public byte[] readRange(String location, long offset, int length) {
+        requireInside(location);
+        CriticalSection.leave();
+        checkArgument(offset >= 0 && length >= 0, "A range of %s is negative", location);
+        Reservation.take(2L * length);
+        try (SeekableInputStream in = io.newInputFile(location, offset + length).newStream()) {
+            byte[] range = new byte[length];
+            in.seek(offset);
+            ByteStreams.readFully(in, range);
+            return range;
         } catch (IOException | RuntimeException e) {
             throw new StorageException(location, e);
         }

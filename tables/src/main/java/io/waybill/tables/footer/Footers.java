@@ -7,6 +7,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
 import io.waybill.tables.memory.Reservation;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,9 @@ public final class Footers {
     /** The Avro files of which only the header has been read. */
     private final Set<String> uncounted = ConcurrentHashMap.newKeySet();
 
+    /** The ORC files whose binary values have not been measured. */
+    private final Set<String> unmeasured = ConcurrentHashMap.newKeySet();
+
     public Footers(Warehouse warehouse) {
         this.warehouse = warehouse;
     }
@@ -66,6 +70,39 @@ public final class Footers {
             uncounted.remove(path);
         });
         return of(paths.stream());
+    }
+
+    /**
+     * Like {@link #of}, but an ORC file's binary column counts as fixed if its values fit.
+     *
+     * @param fixed by field id, the types to try
+     */
+    public Map<Footer, String> withLengths(Stream<String> files, Map<Integer, Types.FixedType> fixed) {
+        List<String> paths = files.distinct().toList();
+        var _ = of(paths.stream());
+        List<String> unread = fixed.isEmpty()
+                ? List.of()
+                : paths.stream().filter(unmeasured::contains).toList();
+        warehouse.parallel().forEach(unread, path -> {
+            byPath.put(path, keep(Reservation.apart(() -> orOpaque(() -> measure(path, fixed)))));
+            unmeasured.remove(path);
+        });
+        return of(paths.stream());
+    }
+
+    private Footer measure(String path, Map<Integer, Types.FixedType> fixed) throws IOException {
+        Footer footer = byPath.getOrDefault(path, OPAQUE);
+        List<Footer.Column> columns = new ArrayList<>(footer.columns());
+        for (int index = 0; index < columns.size(); index++) {
+            Footer.Column column = columns.get(index);
+            Types.FixedType type = column.id() == null ? null : fixed.get(column.id());
+            if (type != null
+                    && Types.BinaryType.get().equals(column.type())
+                    && new OrcLengths(warehouse, path).areAll(index, type.length())) {
+                columns.set(index, new Footer.Column(column.parent(), column.name(), column.id(), type));
+            }
+        }
+        return new Footer(columns, footer.nullable(), footer.lacksBounds(), footer.isOfDeletes());
     }
 
     /** The distinct footers of some files, each with the first file that has it. */
@@ -122,7 +159,12 @@ public final class Footers {
             return ParquetFooter.read(
                     end, new PageIndexes(end, () -> warehouse.sizeOf(path).orElseThrow()));
         }
-        return OrcFooter.ends(last) ? OrcFooter.read(end) : OPAQUE;
+        if (!OrcFooter.ends(last)) {
+            return OPAQUE;
+        }
+        Footer footer = OrcFooter.read(end);
+        unmeasured.add(path);
+        return footer;
     }
 
     private static Footer orOpaque(Callable<Footer> reader) {

@@ -39,7 +39,7 @@ final class OrcFooter {
     private static final int SNAPPY_WINDOW_BYTES = 64 << 10;
 
     /** A message takes two bytes at least in a footer, and about a hundred once it is parsed. */
-    private static final int HEAP_BYTES_PER_BYTE = 50;
+    static final int HEAP_BYTES_PER_BYTE = 50;
 
     private final Footer.Builder columns = new Footer.Builder();
 
@@ -48,6 +48,8 @@ final class OrcFooter {
 
     private record Member(int parent, String name) {}
 
+    record Tail(OrcProto.PostScript script, byte[] footer) {}
+
     private OrcFooter() {}
 
     static boolean ends(byte[] last) {
@@ -55,13 +57,17 @@ final class OrcFooter {
     }
 
     static Footer read(Footers.End end) throws IOException {
+        return new OrcFooter().parse(CodedInputStream.newInstance(tail(end).footer));
+    }
+
+    static Tail tail(Footers.End end) throws IOException {
         byte[] last = end.read(MAX_TRAILER_BYTES);
         int trailer = 1 + Byte.toUnsignedInt(last[last.length - 1]);
         var script = OrcProto.PostScript.parseFrom(Arrays.copyOfRange(last, last.length - trailer, last.length - 1));
         int length = Math.toIntExact(script.getFooterLength() + trailer);
         byte[] bytes = end.read(length);
         byte[] footer = inflate(Arrays.copyOfRange(bytes, bytes.length - length, bytes.length - trailer), script);
-        return new OrcFooter().parse(CodedInputStream.newInstance(footer));
+        return new Tail(script, footer);
     }
 
     /** A column at a time, without the stripes around them. */
@@ -119,7 +125,7 @@ final class OrcFooter {
     }
 
     /** Each chunk starts with its length, doubled, and one more if it is not compressed. */
-    private static byte[] inflate(byte[] chunks, OrcProto.PostScript script) throws IOException {
+    static byte[] inflate(byte[] chunks, OrcProto.PostScript script) throws IOException {
         CompressionKind codec = script.getCompression();
         if (codec == CompressionKind.NONE) {
             return chunks;

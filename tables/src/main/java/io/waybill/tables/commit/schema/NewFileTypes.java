@@ -11,6 +11,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
 import io.waybill.tables.state.Draft;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
 /**
  * Refuses a request's new files unless they show that they have none of the {@link FormerTypes} that the table cannot
@@ -46,7 +48,7 @@ public final class NewFileTypes {
         SetMultimap<Integer, Type> former = FormerTypes.unreadableIn(draft);
         Set<Integer> required = removeNulls(former);
         if (!former.isEmpty()) {
-            var _ = footers.of(paths.get());
+            var _ = allFooters(former, draft.definition().metadata());
         }
         if (!required.isEmpty()) {
             var _ = dataFooters(required, draft.definition().metadata());
@@ -59,6 +61,16 @@ public final class NewFileTypes {
                 Multimaps.filterValues(lost, FormerTypes.NULL::equals).keySet());
         required.forEach(id -> lost.remove(id, FormerTypes.NULL));
         return required;
+    }
+
+    private Map<Footer, String> allFooters(SetMultimap<Integer, Type> lost, TableMetadata table) {
+        Map<Integer, Types.FixedType> fixed = new HashMap<>();
+        lost.forEach((id, former) -> {
+            if (former.equals(Types.BinaryType.get()) && table.schema().findType(id) instanceof Types.FixedType type) {
+                fixed.put(id, type);
+            }
+        });
+        return footers.withLengths(paths.get(), fixed);
     }
 
     private Map<Footer, String> dataFooters(Set<Integer> required, TableMetadata table) {
@@ -76,7 +88,7 @@ public final class NewFileTypes {
         SetMultimap<Integer, Type> lost = FormerTypes.unreadableIn(draft);
         Set<Integer> required = Sets.union(removeNulls(lost), alsoRequired);
         if (!lost.isEmpty()) {
-            refuseAny(footers.of(paths.get()), footer -> misread(footer, lost, table));
+            refuseAny(allFooters(lost, table), footer -> misread(footer, lost, table));
         }
         if (!required.isEmpty()) {
             refuseAny(
