@@ -4,13 +4,17 @@ import static io.waybill.tables.state.FormatRow.FIRST;
 import static io.waybill.tables.state.FormatRow.read;
 
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.FormatRow;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +63,18 @@ public final class ClusterFormat {
                 ? null
                 : "The cluster writes format %d, but this release knows only up to %d. Install a newer release"
                         .formatted(current, newest);
+    }
+
+    /**
+     * Leaves the first format, which records no events, if all members are known to be past it. A new cluster does so before
+     * it serves, since negotiating takes time, and waits for any founder that has gone down.
+     */
+    public CompletableFuture<?> leaveFirst(Set<String> members, Set<String> pastFirst) {
+        if (isPastFirst(ledger.rows()) || members.isEmpty() || !pastFirst.containsAll(members)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Edit second = new Edit.Put(IN_FORCE, new Packer().number(FIRST + 1).pack());
+        return ledger.propose(new Command(null, List.of(isFirst()), List.of(second)));
     }
 
     /** Records what this node knows, and raises the format to the newest that all of these members know. */

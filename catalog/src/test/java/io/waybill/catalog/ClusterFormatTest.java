@@ -42,6 +42,18 @@ class ClusterFormatTest {
         assertThat(new ClusterFormat(ledger, "n1", 2).problem()).contains("Install a newer release");
     }
 
+    @Test
+    void aFounderLeavesTheFirstFormatAloneOnlyIfItHasHeardThatAllCan() {
+        ClusterFormat founder = new ClusterFormat(ledger, "n1", ClusterFormat.NEWEST);
+        Set<String> all = Set.of("n1", "n2", "n3");
+
+        founder.leaveFirst(all, Set.of("n1", "n2")).join();
+        assertThat(ClusterFormat.inForce(ledger.rows())).isEqualTo(1);
+
+        founder.leaveFirst(all, all).join();
+        assertThat(ClusterFormat.inForce(ledger.rows())).isEqualTo(2);
+    }
+
     private long inForceAfterStarting(String node, long newest) {
         start(node, newest);
         return ClusterFormat.inForce(ledger.rows());

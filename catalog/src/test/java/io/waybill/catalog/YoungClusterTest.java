@@ -3,17 +3,14 @@ package io.waybill.catalog;
 import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waybill.catalog.events.Events;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.tables.state.CheckedProperties;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Table;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Steps that a cluster takes only once: its first changes, and the start of authentication. */
 class YoungClusterTest {
@@ -44,21 +41,5 @@ class YoungClusterTest {
 
         assertThat(catalog.send(Operation.APPEND, "t", append).status()).isEqualTo(419);
         assertThat(catalog.load("t").snapshots()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An empty ledger begins in format 1, which records no events",
-            withExceptions = AssertionError.class)
-    void aChangeThatLandsBeforeTheFoundersAgreeOnAFormatHasItsEvent() {
-        TestCatalog catalog = TestCatalog.beforeUpgrade(); // which creates the namespace in an empty ledger
-        catalog.raiseFormat();
-        catalog.create("t", Map.of());
-
-        Reply page = new Events(catalog.ledger, Platform.system())
-                .read(Map.of("since-ms", "0"), () -> _ -> true, new CompletableFuture<>());
-
-        assertThat(TestCatalog.json(page).findValuesAsText("operation"))
-                .containsExactly("create-namespace", "create-table");
     }
 }

@@ -6,7 +6,6 @@ import io.waybill.ledger.raft.archive.Archiver;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.storage.Storage;
 import io.waybill.storage.s3.LeanS3FileIO;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -56,14 +55,15 @@ final class ArchiveLocation implements AutoCloseable {
         if (!canList && !chosen.isEmpty()) {
             throw new ConfigException("The setting 'archive.location' needs a FileIO that can list files");
         }
-        archive = canList ? new ArchiveConfig(new BlobMarks(storage, root, FOLDER), retention) : null;
+        ArchiveSite site = new ArchiveSite(
+                root.getFirst(),
+                storage instanceof LocalFileIO directories && !chosen.isEmpty() ? directories : null,
+                config.dataDirectory());
+        archive = canList ? new ArchiveConfig(in(storage, root.getFirst()), retention, site) : null;
     }
 
-    /** An empty mount point would pass for a new archive, and take segments that no restore finds. */
-    void requireMounted(Path memory) {
-        if (storage instanceof LocalFileIO directories) {
-            directories.requireMounted(ownRoot, memory);
-        }
+    static BlobMarks in(FileIO storage, String location) {
+        return new BlobMarks(storage, List.of(location), FOLDER);
     }
 
     WarehouseSeals seals(Ledger ledger) {
@@ -72,8 +72,7 @@ final class ArchiveLocation implements AutoCloseable {
 
     /** Whether a ledger's cluster has begun its archive in a location. */
     static boolean holds(FileIO storage, String location, Ledger ledger) {
-        return Archiver.hasBegunIn(
-                new BlobMarks(storage, List.of(location), FOLDER), Long.parseUnsignedLong(ledger.cluster(), 16));
+        return Archiver.hasBegunIn(in(storage, location), Long.parseUnsignedLong(ledger.cluster(), 16));
     }
 
     /** Null if the node keeps no archive. */

@@ -123,7 +123,6 @@ public final class Node implements AutoCloseable {
         Listener.Limits limits = config.limits();
         storage = openMountedStorage(config);
         archive = new ArchiveLocation(config);
-        archive.requireMounted(config.dataDirectory());
         raft = RaftLedger.open(seams.raft()
                 .apply(raftConfig(config, storage)
                         .clock(MachineClock.withWall(seams.clock()))
@@ -353,6 +352,7 @@ public final class Node implements AutoCloseable {
     private CompletableFuture<Void> catchUp() {
         return raft.sync()
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
+                .thenCompose(_ -> format.leaveFirst(memberIds(), raft.heardPastFirstFormat()))
                 .thenRun(this::readZones)
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())

@@ -1,5 +1,6 @@
 package io.waybill.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +14,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster requires the volume on which it has archived, and no other. */
 class ArchiveSealsTest {
@@ -21,6 +21,7 @@ class ArchiveSealsTest {
     private static final long RESTORED = 2;
 
     private final Ledger rows = new MemoryLedger(System::currentTimeMillis);
+    private boolean hasArchived;
 
     @TempDir
     Path directory;
@@ -34,16 +35,20 @@ class ArchiveSealsTest {
     }
 
     @Test
-    void aRestoredClusterArchivesOnANewVolume() throws IOException {
+    void aRestoredClusterArchivesOnANewVolumeThatTheOperatorHasMarked() throws IOException {
         run("n1", FIRST, true);
         unmount();
+        assertThatThrownBy(() -> run("n2", RESTORED, true)).hasMessageContaining("_waybill/mounted");
+
+        Files.createFile(
+                Files.createDirectory(directory.resolve("archive/_waybill")).resolve("mounted"));
 
         assertThatCode(() -> run("n2", RESTORED, true)).doesNotThrowAnyException();
     }
 
     @Test
     void aFollowerThatIsUpgradedFirstAndLacksTheVolumeDoesNotSealItsOwnDisk() throws IOException {
-        try (ArchiveLocation lastRelease = open()) {
+        try (ArchiveLocation lastRelease = open("n1")) {
             ship(lastRelease, FIRST);
         }
         unmount();
@@ -54,15 +59,13 @@ class ArchiveSealsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The node that archives takes an empty mount point for a new archive",
-            withExceptions = AssertionError.class)
     void anUpgradedArchiverThatLacksTheVolumeDoesNotSealItsOwnDisk() throws IOException {
-        try (ArchiveLocation lastRelease = open()) {
+        try (ArchiveLocation lastRelease = open("n1")) {
             ship(lastRelease, FIRST);
         }
         unmount();
-        run("n1", FIRST, true);
+        assertThatThrownBy(() -> run("n1", FIRST, true)).hasMessageContaining("Mount");
+        assertThat(directory.resolve("archive")).isEmptyDirectory();
         mount();
 
         assertThatCode(() -> run("n2", FIRST, true)).doesNotThrowAnyException();
@@ -84,25 +87,28 @@ class ArchiveSealsTest {
                 (_, method, arguments) -> method.getName().equals("cluster")
                         ? Long.toHexString(cluster)
                         : method.invoke(rows, arguments));
-        try (ArchiveLocation archive = open()) {
-            archive.requireMounted(directory.resolve(node));
+        try (ArchiveLocation archive = open(node)) {
             WarehouseSeals seals = archive.seals(ledger);
             seals.agreeWithCluster().join();
             if (ships) {
+                archive.config().site().enter(() -> hasArchived);
                 ship(archive, cluster);
             }
             seals.agreeWithCluster().join();
         }
     }
 
-    private static void ship(ArchiveLocation archive, long cluster) {
+    private void ship(ArchiveLocation archive, long cluster) {
+        hasArchived = true;
         archive.config().storage().write("clusters/" + DataDirectory.name(cluster), new byte[0]);
     }
 
-    private ArchiveLocation open() {
+    private ArchiveLocation open(String node) {
         return new ArchiveLocation(new NodeConfig(Map.of(
                 "node.id",
                 "n1",
+                "data.dir",
+                directory.resolve(node).toString(),
                 "members",
                 "n1=127.0.0.1:8181:8182",
                 "warehouse",

@@ -37,18 +37,22 @@ public final class LocalFileIO extends WholeFileIO {
      * @param memory a directory on this node's own disk
      */
     public void requireMounted(List<String> warehouses, Path memory) {
-        volumes = warehouses.stream()
-                .flatMap(warehouse -> Volume.sealed(pathOf(warehouse), memory).stream())
-                .toList();
+        warehouses.forEach(warehouse -> Volume.sealed(pathOf(warehouse), memory).ifPresent(this::require));
+    }
+
+    /** Whether a node or the operator has left the file that {@link #requireMounted} goes by. */
+    public boolean isMarkedAsMounted(String warehouse) {
+        return Files.exists(Volume.mountedAt(pathOf(warehouse)).seal());
     }
 
     /** From now on, also fails for a directory whenever it lacks this seal. */
-    public synchronized void requireSeal(String warehouse, String name) {
-        volumes = Stream.concat(
-                        volumes().stream(),
-                        Stream.of(new Volume(pathOf(warehouse).normalize(), name)))
-                .distinct()
-                .toList();
+    public void requireSeal(String warehouse, String name) {
+        require(new Volume(pathOf(warehouse).normalize(), name));
+    }
+
+    private synchronized void require(Volume volume) {
+        volumes =
+                Stream.concat(volumes().stream(), Stream.of(volume)).distinct().toList();
     }
 
     public void writeSeal(String warehouse, String name) {

@@ -18,9 +18,13 @@ import org.slf4j.LoggerFactory;
 record Volume(Path root, String sealName) {
     private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
 
+    static Volume mountedAt(Path root) {
+        return new Volume(root.normalize(), "mounted");
+    }
+
     /** Seals a directory when a node first uses it, and remembers that on the node's own disk. Empty if it cannot. */
     static Optional<Volume> sealed(Path root, Path memory) {
-        Volume volume = new Volume(root.normalize(), "mounted");
+        Volume volume = mountedAt(root);
         Path note = memory.resolve("warehouse-" + Hashing.murmur3_128().hashString(volume.root.toString(), UTF_8));
         try {
             if (!Files.exists(note)) {

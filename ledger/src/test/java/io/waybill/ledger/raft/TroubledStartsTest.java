@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts at which a node draws too strong a conclusion from what it cannot see. */
 class TroubledStartsTest {
@@ -79,9 +78,6 @@ class TroubledStartsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It skips the terms in which it may have voted, which deposes the leader",
-            withExceptions = AssertionError.class)
     void aFollowerThatRestartsOutOfTheOthersReachCausesNoElection() {
         try (TestCluster cluster = new TestCluster(root, 3).startAll()) {
             String leader = cluster.leader();

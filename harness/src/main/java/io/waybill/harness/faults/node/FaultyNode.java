@@ -53,7 +53,7 @@ public final class FaultyNode {
     private static RaftConfig adjust(RaftConfig raft, PlantedBug bug, Switches switches) {
         Optional.ofNullable(raft.archive())
                 .map(it -> new ArchiveConfig(
-                        new SwitchedArchive(it.storage(), switches), it.retention(), it.checkpointBytes()))
+                        new SwitchedArchive(it.storage(), switches), it.retention(), it.checkpointBytes(), it.site()))
                 .ifPresent(raft::archive);
         Optional.ofNullable(Long.getLong(CHECKPOINT_BYTES)).ifPresent(raft::checkpointBytes);
         raft.packetFilter(switches::passes);

@@ -105,6 +105,10 @@ public final class Archiver implements AutoCloseable {
         return new Archive(storage, DataDirectory.name(cluster)).isRegistered();
     }
 
+    public static boolean anyHasBegunIn(MarkStore storage) {
+        return !Archive.allIn(storage).isEmpty();
+    }
+
     /** @param isReplaced asks storage whether the cluster with an id has been fenced for good */
     public void start(Ledger ledger, Dispatcher dispatcher, Predicate<String> isReplaced) {
         ArchiveConfig settings = config.archive();
@@ -112,10 +116,10 @@ public final class Archiver implements AutoCloseable {
             superiorHeardAt = config.clock().nanoTime();
             superiorShippedAt = superiorHeardAt;
             dispatcher.hear(Topic.ARCHIVED, (from, body) -> hear(from, Progress.unpack(body)));
-            Claims claims = new Claims(ledger);
+            Claims claims = new Claims(ledger, settings.site().name());
             repeat(() -> claim(settings, claims), RETRY_PAUSE, PAUSE);
-            repeat(() -> shipLog(settings, claims.standing(), ledger), RETRY_PAUSE, PAUSE);
-            repeat(() -> shipCheckpoint(settings, claims.standing(), isReplaced), CHECKPOINT_RETRY_PAUSE, PAUSE);
+            repeat(() -> shipLog(settings, claims, ledger), RETRY_PAUSE, PAUSE);
+            repeat(() -> shipCheckpoint(settings, claims, isReplaced), CHECKPOINT_RETRY_PAUSE, PAUSE);
         }
     }
 
@@ -179,14 +183,15 @@ public final class Archiver implements AutoCloseable {
         long now = config.clock().nanoTime();
         boolean isDue = !claims.standing().allows(term) || now - claimsSeenAt > BETWEEN_LOOKS_AT_CLAIMS.toNanos();
         if (isDue && store.appliedIndex() > 0 && isOnDuty(superiorShippedAt) && isOn()) {
-            claims.renew(archive(settings), term);
+            claims.renew(archive(settings, claims), term);
             claimsSeenAt = now;
         }
         return PAUSE.dividedBy(3);
     }
 
     /** Returns the pause before the next step, which is none while it works off a backlog. */
-    private Duration shipLog(ArchiveConfig settings, Claims.Standing standing, Ledger ledger) {
+    private Duration shipLog(ArchiveConfig settings, Claims claims, Ledger ledger) {
+        Claims.Standing standing = claims.standing();
         if (firstMillis == 0) {
             firstMillis = store.appliedIndex() == 0 ? 0 : store.appliedMillis();
         }
@@ -201,7 +206,8 @@ public final class Archiver implements AutoCloseable {
         }
         LogShipper current = shipper;
         if (current == null || current.isCutOff(applied, standing)) {
-            current = LogShipper.resume(archive(settings), engine, applied, standing, bytesSinceLook::addAndGet);
+            current =
+                    LogShipper.resume(archive(settings, claims), engine, applied, standing, bytesSinceLook::addAndGet);
             shipper = current;
             needsCheckpoint = current == null;
         }
@@ -240,8 +246,9 @@ public final class Archiver implements AutoCloseable {
         }
     }
 
-    private Duration shipCheckpoint(ArchiveConfig settings, Claims.Standing standing, Predicate<String> isReplaced)
+    private Duration shipCheckpoint(ArchiveConfig settings, Claims claims, Predicate<String> isReplaced)
             throws IOException {
+        Claims.Standing standing = claims.standing();
         long now = store.appliedMillis();
         boolean mayBeDue = bytesSinceLook.get() >= settings.checkpointBytes() / LOOKS_PER_CHECKPOINT
                 || now - lookedAtMillis >= settings.retention().toMillis() / 2 / LOOKS_PER_CHECKPOINT;
@@ -249,7 +256,7 @@ public final class Archiver implements AutoCloseable {
         if (!isOnDuty(superiorHeardAt) || !(isNeeded || (shipper != null && mayBeDue))) {
             return PAUSE;
         }
-        Archive archive = archive(settings);
+        Archive archive = archive(settings, claims);
         CheckpointShipper checkpoints = new CheckpointShipper(
                 settings, archive, standing, store, engine, directory.store().resolve("shipping"));
         // The other thread may have asked for a checkpoint just before the last one was stored.
@@ -293,7 +300,8 @@ public final class Archiver implements AutoCloseable {
         return leader != null && leader.id().equals(id);
     }
 
-    private Archive archive(ArchiveConfig settings) {
+    private Archive archive(ArchiveConfig settings, Claims claims) {
+        settings.site().enter(claims::mayHaveUsedSite);
         return new Archive(settings.storage(), DataDirectory.name(directory.cluster()));
     }
 

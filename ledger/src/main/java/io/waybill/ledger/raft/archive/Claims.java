@@ -1,12 +1,15 @@
 package io.waybill.ledger.raft.archive;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,6 +31,7 @@ final class Claims {
     private static final int ROW_TAG = 1;
 
     private final Ledger ledger;
+    private final byte[] site;
     private volatile Standing standing = new Standing(0, 0);
     private Claim committed = new Claim(0, 0);
 
@@ -48,8 +52,22 @@ final class Claims {
         }
     }
 
-    Claims(Ledger ledger) {
+    Claims(Ledger ledger, String site) {
         this.ledger = ledger;
+        this.site = site.getBytes(UTF_8);
+    }
+
+    /** Whether this history may have archived at the site. Each claim's row names its own, except under release 60f72f1d. */
+    boolean mayHaveUsedSite() {
+        ledger.sync().join();
+        List<byte[]> sites = new ArrayList<>();
+        ledger.rows()
+                .scan(
+                        new Packer().tag(ROW_TAG).pack(),
+                        new Packer().tag(ROW_TAG).packEnd(),
+                        (_, row) -> sites.add(row));
+        return sites.stream().anyMatch(each -> Arrays.equals(each, site))
+                || (!sites.isEmpty() && sites.stream().allMatch(each -> each.length == 0));
     }
 
     Standing standing() {
@@ -83,7 +101,7 @@ final class Claims {
     private Claim commit(long term) {
         if (committed.term != term) {
             Claim claim = new Claim(term, new SecureRandom().nextLong(1L << 56));
-            var _ = ledger.propose(new Command(null, List.of(), List.of(new Edit.Put(claim.key(), new byte[0]))))
+            var _ = ledger.propose(new Command(null, List.of(), List.of(new Edit.Put(claim.key(), site))))
                     .join();
             committed = claim;
         }

@@ -15,7 +15,10 @@ import io.waybill.ledger.raft.guard.Profile.Memory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +50,7 @@ public final class DiskGuard {
     private final Marks marks;
     private final long appliedIndex;
     private final TermRecovery termRecovery;
+    private final Set<String> pastFirstFormat = ConcurrentHashMap.newKeySet();
     private boolean knowsItsTerm;
     private volatile @Nullable LogId floor;
     private volatile boolean trusted;
@@ -75,6 +79,11 @@ public final class DiskGuard {
 
     public boolean isTrusted() {
         return trusted;
+    }
+
+    /** The nodes that showed a release after 6335daf while this one's log was empty. A founder hears all the others then. */
+    public Set<String> pastFirstFormat() {
+        return Set.copyOf(pastFirstFormat);
     }
 
     Memory memory() {
@@ -134,9 +143,18 @@ public final class DiskGuard {
         excused = true;
     }
 
-    /** Called with each survey of this node's cluster until it is trusted. */
-    void consider(Survey survey) {
+    /**
+     * Called with each survey of this node's cluster until it is trusted.
+     *
+     * @param widened adds the voters that only the leader reaches, whose terms spare it an election
+     */
+    void consider(Survey survey, Supplier<Survey> widened) {
         LogId own = engine.lastEntry();
+        survey.profiles().forEach((node, profile) -> {
+            if (own.getIndex() == 0 && profile.life() != 0) {
+                pastFirstFormat.add(node.id());
+            }
+        });
         Optional<Profile> longest = survey.profiles().values().stream()
                 .filter(profile -> !reaches(own, profile.lastEntry()))
                 .max(comparing(Profile::lastEntry));
@@ -169,7 +187,7 @@ public final class DiskGuard {
         } else if (!intact) {
             findFloor(survey, own, mark, read);
         } else {
-            recoverTerm(survey, stored.reservedTerm());
+            recoverTerm(widened, stored.reservedTerm());
             if (lacksOnlyAClosing && !excused) {
                 findFloorOfUnclosed(survey, own);
             } else if (knowsItsTerm) {
@@ -189,9 +207,11 @@ public final class DiskGuard {
         }
     }
 
-    private void recoverTerm(Survey survey, long reserved) {
+    private void recoverTerm(Supplier<Survey> survey, long reserved) {
         if (!knowsItsTerm) {
-            termRecovery.find(survey, engine.roster(), engine.term(), reserved).ifPresent(this::resumeIn);
+            termRecovery
+                    .find(survey.get(), engine.roster(), engine.term(), reserved)
+                    .ifPresent(this::resumeIn);
         }
     }
 

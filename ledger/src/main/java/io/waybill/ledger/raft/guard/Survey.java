@@ -1,14 +1,23 @@
 package io.waybill.ledger.raft.guard;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.Member;
+import io.waybill.ledger.raft.Roster;
+import io.waybill.ledger.raft.net.Dispatcher;
 import io.waybill.ledger.raft.net.Network;
 import io.waybill.ledger.raft.net.Topic;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The profiles of those nodes that answered when all were asked at once. */
 public record Survey(Map<Member, Profile> profiles) {
@@ -20,9 +29,41 @@ public record Survey(Map<Member, Profile> profiles) {
     }
 
     static Survey ofAnyCluster(Network network, Collection<Member> members) {
-        Map<Member, byte[]> replies = network.callAll(
-                members, Topic.PROFILE, new byte[0], Math.max(TIMEOUT_MILLIS, network.roundTripMillis()));
+        Map<Member, byte[]> replies = network.callAll(members, Topic.PROFILE, new byte[0], patienceMillis(network));
         return new Survey(Map.copyOf(Maps.transformValues(replies, Profile::unpack)));
+    }
+
+    /** Asks a member for its profile on behalf of a node that cannot reach it. */
+    static void serveAsRelay(Dispatcher dispatcher, Network network, Supplier<Roster> roster) {
+        dispatcher.answer(Topic.RELAYED_PROFILE, (_, id) -> {
+            Member member = roster.get()
+                    .find(new String(id, UTF_8))
+                    .orElseThrow(() -> new UnavailableException("That node is not a member"));
+            return network.call(member, Topic.PROFILE, new byte[0], patienceMillis(network));
+        });
+    }
+
+    /** Adds those of these members that were silent, but answer a leader. What they say of the asker's mark is then the leader's. */
+    Survey widenedByLeader(Network network, Collection<Member> members) {
+        Map<Member, Profile> all = new ConcurrentHashMap<>(profiles);
+        profiles.keySet().stream()
+                .filter(node -> requireNonNull(profiles.get(node)).termLed() > 0)
+                .flatMap(leader -> members.stream()
+                        .filter(member -> !profiles.containsKey(member))
+                        .map(member -> network.call(
+                                        leader,
+                                        Topic.RELAYED_PROFILE,
+                                        member.id().getBytes(UTF_8),
+                                        2 * patienceMillis(network))
+                                .thenAccept(reply -> all.put(member, Profile.unpack(reply)))
+                                .exceptionally(_ -> null)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return new Survey(all).within(network.cluster());
+    }
+
+    private static long patienceMillis(Network network) {
+        return Math.max(TIMEOUT_MILLIS, network.roundTripMillis());
     }
 
     Survey within(long cluster) {

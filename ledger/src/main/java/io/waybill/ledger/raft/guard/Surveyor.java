@@ -67,6 +67,7 @@ public final class Surveyor {
     }
 
     public void serve(Dispatcher dispatcher, Vouching vouching, BooleanSupplier ready) {
+        Survey.serveAsRelay(dispatcher, network, engine::roster);
         dispatcher.answer(Topic.PROFILE, (asker, _) -> {
             guard.heardFrom(asker);
             // These come before the log is read, so that the log has all that the node held when they were true.
@@ -130,7 +131,7 @@ public final class Surveyor {
             refuseForeignData(everyone, roster);
         }
         if (!guard.isTrusted()) {
-            guard.consider(survey);
+            guard.consider(survey, () -> survey.widenedByLeader(network, roster.voters()));
         }
         if (guard.mayFollow()) {
             Roster current = guard.isTrusted() ? roster : Roster.ofVoters(guard.voters());

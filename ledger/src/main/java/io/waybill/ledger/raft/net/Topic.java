@@ -1,5 +1,10 @@
 package io.waybill.ledger.raft.net;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Set;
+import java.util.stream.Stream;
+
 /** What one node can ask or tell another. */
 public enum Topic {
     PROFILE(1, Lane.CONTROL),
@@ -25,7 +30,8 @@ public enum Topic {
     RELAYED_PING(26, Lane.CONTROL),
     RELAYED_REPORT(27, Lane.REQUESTS),
     RELAYED_REQUEST(28, Lane.REQUESTS),
-    RELAYED_LARGE_REQUEST(29, Lane.LARGE_REQUESTS);
+    RELAYED_LARGE_REQUEST(29, Lane.LARGE_REQUESTS),
+    RELAYED_PROFILE(30, Lane.CONTROL);
 
     /** Each lane is a connection of its own, so that a heartbeat never queues behind megabytes. */
     public enum Lane {
@@ -37,11 +43,20 @@ public enum Topic {
         ECHOES
     }
 
+    private static final Set<Integer> CONTROL_CODES = Stream.of(values())
+            .filter(topic -> topic.lane == Lane.CONTROL)
+            .map(topic -> topic.code)
+            .collect(toSet());
+
     final int code;
     final Lane lane;
 
     Topic(int code, Lane lane) {
         this.code = code;
         this.lane = lane;
+    }
+
+    static boolean isControl(int code) {
+        return CONTROL_CODES.contains(code);
     }
 }
