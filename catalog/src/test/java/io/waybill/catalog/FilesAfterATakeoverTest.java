@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A cluster serves no table whose files another cluster has deleted since it was searched. */
 class FilesAfterATakeoverTest extends OnASharedWarehouse {
@@ -105,9 +104,6 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A cluster that has run only 60f72f1d has not noted who held the warehouse",
-            withExceptions = AssertionError.class)
     void aClusterThatIsUpgradedAsItComesBackSearchesBeforeItServes() {
         Cluster old = warehouse.found(LONG);
         Cluster successor = successorOf(old);

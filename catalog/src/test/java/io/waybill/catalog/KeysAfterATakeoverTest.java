@@ -2,12 +2,15 @@ package io.waybill.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
 import static io.waybill.catalog.SharedWarehouse.LONG;
+import static io.waybill.catalog.SharedWarehouse.OFF;
 import static io.waybill.catalog.SharedWarehouse.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.SharedWarehouse.Cluster;
+import io.waybill.ledger.Gap;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.protocol.Keys;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -78,9 +81,6 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Without a takeover, 60f72f1d leaves only the marks that a drill leaves too",
-            withExceptions = AssertionError.class)
     void aClusterThatTheLastReleaseOnlyFencedRefusesItsSuccessorsKeys() {
         Cluster old = warehouse.found(LONG);
         List<Request> lost = landOnASuccessorOf(old);
@@ -89,6 +89,50 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         old.comeBack();
 
         assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+    }
+
+    @Test
+    void aClusterRefusesTheKeysOfARestoredBackupThatRanInItsPlace() {
+        Cluster old = warehouse.found(LONG);
+        Path backup = old.save();
+        old.stop();
+        Cluster standIn = warehouse.restore(backup, OFF).start();
+        List<Request> lost = landOn(standIn);
+        standIn.runOn();
+        standIn.stop();
+
+        old.start();
+
+        assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+        Gap gap = Gap.in(old.ledger.rows());
+        old.restartWith(LONG);
+        assertThat(Gap.in(old.ledger.rows())).isEqualTo(gap);
+    }
+
+    @Test
+    void aDrillThatTheLiveClusterOutlastedCostsItNoKey() {
+        Cluster live = warehouse.found(LONG);
+        Cluster drill = warehouse.restore(live.save(), OFF).start();
+        drill.runOn();
+        drill.stop();
+        live.runOn();
+        Request unsent = newAppend();
+        live.stop();
+        warehouse.skip(Duration.ofSeconds(20));
+
+        assertThat(live.start().send(unsent).status()).isEqualTo(200);
+    }
+
+    @Test
+    void norDoesADrillFromTheArchiveWhileItWasStopped() {
+        Cluster live = warehouse.found(LONG);
+        live.stop();
+        Cluster drill = warehouse.restore(null, null, Fencing.NONE, LONG).start();
+        drill.runOn();
+        drill.stop();
+        Request unsent = newAppend();
+
+        assertThat(live.start().send(unsent).status()).isEqualTo(200);
     }
 
     private List<Request> landOnASuccessorOf(Cluster old) {

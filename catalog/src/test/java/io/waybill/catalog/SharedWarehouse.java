@@ -179,7 +179,19 @@ final class SharedWarehouse implements AutoCloseable {
             ledger = RaftLedger.open(config());
             catchUp();
             id = DataDirectory.name(Long.parseUnsignedLong(ledger.cluster(), 16));
+            awaitMark();
             return this;
+        }
+
+        void runOn() {
+            skip(Duration.ofSeconds(5));
+            catchUp();
+            awaitMark();
+        }
+
+        private void awaitMark() {
+            long now = clock.wallMillis();
+            await().until(() -> marks.lastWriteIn(id + "/").orElse(0) >= now);
         }
 
         void stop() {
@@ -296,10 +308,11 @@ final class SharedWarehouse implements AutoCloseable {
         }
     }
 
-    static final class Folder implements MarkStore {
+    final class Folder implements MarkStore {
         volatile Consumer<String> beforeWrite = _ -> {};
 
         private final Map<String, byte[]> stored = new ConcurrentHashMap<>();
+        private final Map<String, Long> times = new ConcurrentHashMap<>();
 
         @Override
         public byte[] read(String name) {
@@ -309,6 +322,7 @@ final class SharedWarehouse implements AutoCloseable {
         @Override
         public void write(String name, byte[] mark) {
             beforeWrite.accept(name);
+            times.put(name, clock.wallMillis());
             stored.put(name, mark);
         }
 
@@ -323,6 +337,11 @@ final class SharedWarehouse implements AutoCloseable {
         @Override
         public void delete(String name) {
             stored.remove(name);
+        }
+
+        @Override
+        public OptionalLong lastWriteIn(String folder) {
+            return list(folder).stream().mapToLong(times::get).max();
         }
 
         @Override

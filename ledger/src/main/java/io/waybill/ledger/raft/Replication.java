@@ -298,7 +298,9 @@ final class Replication implements AutoCloseable {
         every(Duration.ofMillis(200), () -> {
             marks.terms().keepAheadOf(engine.term());
             termEnds.note(applyLag.applied());
-            marks.publish(engine.roster().all());
+            if (succession.isSettled()) { // Until then, the last mark must show when this cluster stopped.
+                marks.publish(engine.roster().all());
+            }
         });
         every(Duration.ofMillis(200), () -> checkups.tend(store.timeMillis(), leadership.termLed() != 0));
         every(TakeoverFence.LOOK_EVERY, () -> {

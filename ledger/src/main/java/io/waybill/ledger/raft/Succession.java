@@ -19,6 +19,7 @@ import io.waybill.ledger.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -150,11 +151,13 @@ final class Succession {
         List<String> replacements = fence.replacements();
         // A node that has served without a break would have seen a notice.
         OptionalLong holder = settled ? OptionalLong.empty() : laterHolder();
-        if (!uncovered(replacements, holder).isEmpty()) {
+        Map<String, Long> standIns =
+                settled ? Map.of() : StandIns.of(DataDirectory.name(cluster.getAsLong()), config, fence::mayHaveServed);
+        if (!uncovered(replacements, holder, standIns).isEmpty()) {
             settled = false;
             long back = currentMillis(ledger);
             // The rows are current now, and may show a restore that an empty node did not know of.
-            List<byte[]> uncovered = uncovered(replacements, laterHolder());
+            List<byte[]> uncovered = uncovered(replacements, laterHolder(), standIns);
             if (!uncovered.isEmpty()) { // Otherwise this node had only lagged.
                 // Storage's last word may be from before the notice.
                 config.clock().sleep(TakeoverFence.CHANGES_LAST);
@@ -179,9 +182,9 @@ final class Succession {
 
     /**
      * The missing rows that would say that the gap covers this cluster's successors. Release 60f72f1d lists none. Once its notice is
-     * deleted, its takeover shows only in that a warehouse which this cluster held is another's.
+     * deleted, its takeover shows in that a warehouse which this cluster held is another's, or among the {@link StandIns}.
      */
-    private List<byte[]> uncovered(List<String> replacements, OptionalLong laterHolder) {
+    private List<byte[]> uncovered(List<String> replacements, OptionalLong laterHolder, Map<String, Long> standIns) {
         List<byte[]> rows = new ArrayList<>();
         if (!replacements.isEmpty()) {
             rows.add(Gap.prefix()
@@ -192,6 +195,8 @@ final class Succession {
         }
         laterHolder.ifPresent(holder -> rows.add(
                 Gap.prefix().tag('o').fixed(cluster.getAsLong()).fixed(holder).pack()));
+        standIns.forEach((other, until) ->
+                rows.add(Gap.prefix().tag('i').text(other).fixed(until).pack()));
         rows.removeIf(row -> number(row) != 0);
         return rows;
     }

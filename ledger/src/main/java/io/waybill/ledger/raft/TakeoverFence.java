@@ -60,7 +60,7 @@ final class TakeoverFence implements Restore.Clusters {
     /** For how long it lets a node serve reads, and so how long a takeover lasts. All clusters must agree on it. */
     static final Duration READS_LAST = Duration.ofSeconds(30);
     /** An idle node writes its mark once a second. */
-    private static final Duration SIGN_OF_LIFE_WAIT = Duration.ofSeconds(5);
+    static final Duration SIGN_OF_LIFE_WAIT = Duration.ofSeconds(5);
 
     private enum State {
         UNREAD,
@@ -224,6 +224,12 @@ final class TakeoverFence implements Restore.Clusters {
         long holder = storage.readNumber(HOLDER).orElse(own);
         long earlier = tookOver ? own : firstHolder(holder);
         return holder == own || holder == earlier ? OptionalLong.empty() : OptionalLong.of(holder);
+    }
+
+    /** A drill from the archive, whose id is negative, serves nobody unless it takes over. */
+    boolean mayHaveServed(String other) {
+        long id = Long.parseUnsignedLong(other, 16);
+        return id > 0 || storage.readNumber(HOLDER).equals(OptionalLong.of(id));
     }
 
     private long firstHolder(long present) {
