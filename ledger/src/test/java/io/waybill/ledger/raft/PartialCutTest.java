@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Cuts that let heartbeats through. Each lasts until the test ends it. */
 class PartialCutTest {
@@ -81,7 +80,6 @@ class PartialCutTest {
     }
 
     @Test
-    @ExpectedToFail("Two slow echoes in a row are taken for a cut")
     void aNodeWithSlowEchoesStaysReady() throws InterruptedException {
         String follower = slowAfterACut();
         await().until(() -> cluster.node(follower).status().ready());
@@ -93,7 +91,6 @@ class PartialCutTest {
     }
 
     @Test
-    @ExpectedToFail("Its echoes take 40 kB a second")
     void anIdleNodeLeavesANarrowLinkFree() throws InterruptedException {
         start(3);
         Messenger follower =

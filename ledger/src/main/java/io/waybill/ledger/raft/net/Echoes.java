@@ -5,7 +5,8 @@ import static io.waybill.ledger.raft.MachineClock.REAL_TIME;
 import io.waybill.ledger.raft.Member;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,18 +15,30 @@ import org.slf4j.LoggerFactory;
  * Finds out whether large messages get to one peer and back. An echo has a connection of its own and waits for no disk,
  * storage or queue, so a peer that is only slow still returns it. The answer also says how the peer's own echoes fare,
  * since those use a connection that was opened the other way.
+ *
+ * <p>An echo speaks only for messages of its size. Most are as large as what has been sent since the last, so that they
+ * leave a narrow link to the work. A full one now and then finds a cut before any work meets it.
  */
 final class Echoes {
     private static final Logger LOG = LoggerFactory.getLogger(Echoes.class);
 
+    private static final int FLAG_BYTES = 2;
+
+    /** Another message may have a longer header than an echo. */
+    private static final int HEADER_BYTES = 50;
+
+    /** More than an Ethernet frame, which small messages can fill together. */
+    private static final int FRAME_BYTES = 2_000;
+
     /** More than a jumbo frame, and less than what TCP sends before it waits for an acknowledgement. */
-    private static final int LEAST_BYTES = 10_000;
+    private static final int FULL_BYTES = 10_000;
 
     /** More than any IP packet. */
     private static final int MOST_BYTES = 66_000;
 
     private static final Duration PAUSE = Duration.ofSeconds(1);
     private static final Duration PAUSE_IN_DOUBT = Duration.ofMillis(100);
+    private static final Duration BETWEEN_FULL_ONES = Duration.ofSeconds(30);
 
     /** An answer begins with two flags. No refusal's text has this byte. */
     private static final byte YES = 1;
@@ -34,9 +47,12 @@ final class Echoes {
 
     private final Member self;
     private final Network network;
-    private final AtomicInteger nextBytes = new AtomicInteger(LEAST_BYTES);
+    private final LongAccumulator largestSent = new LongAccumulator(Math::max, FLAG_BYTES);
+    private final LongAdder allSent = new LongAdder();
     private boolean underWay;
     private long nextAt = REAL_TIME.nanoTime();
+    private long fullAt = nextAt - BETWEEN_FULL_ONES.toNanos();
+    private Duration fullTook = Duration.ZERO;
     private long failures;
     private long failingSince;
     private volatile boolean lost;
@@ -68,24 +84,25 @@ final class Echoes {
         return showACut() || peerIsStranded;
     }
 
-    /** An echo speaks only for messages of its size, so it is as large as any since the last that returned. */
-    void growTo(int bytes) {
-        if (bytes > LEAST_BYTES) {
-            nextBytes.accumulateAndGet(Math.min(bytes, MOST_BYTES), Math::max);
+    /** @param isWork false for heartbeats and the like, which never pile up */
+    void growTo(int bytes, boolean isWork) {
+        largestSent.accumulate(bytes + HEADER_BYTES);
+        if (isWork) {
+            allSent.add(bytes + HEADER_BYTES);
         }
     }
 
     void pulse() {
         if (begin()) {
             long sentAt = REAL_TIME.nanoTime();
-            int bytes = nextBytes.getAndSet(LEAST_BYTES);
+            int bytes = nextSize(sentAt);
             var _ = network.call(peer, Topic.ECHO, new byte[bytes], patience().toMillis())
                     .whenComplete((answer, _) -> {
                         if (answer == null) {
-                            growTo(bytes);
+                            largestSent.accumulate(bytes);
                             network.hangUp(peer, Topic.ECHO.lane);
                         }
-                        end(sentAt, answer);
+                        end(sentAt, bytes, answer);
                     });
         }
     }
@@ -96,16 +113,30 @@ final class Echoes {
         return due;
     }
 
-    /**
-     * A further try has to connect first. Two short ones find a cut quickly. Those that may end it wait longer, since a
-     * handshake and TCP's slow start both ways can take a distant peer nine round trips.
-     */
-    private synchronized Duration patience() {
-        return network.longestSilence().multipliedBy(failures < 2 ? failures + 1 : 5);
+    private synchronized int nextSize(long now) {
+        long bytes = Math.max(largestSent.getThenReset(), Math.min(allSent.sumThenReset(), FRAME_BYTES));
+        boolean isFull = now - fullAt >= (showAPoorLeader() ? PAUSE : BETWEEN_FULL_ONES).toNanos();
+        return Math.clamp(bytes, isFull ? FULL_BYTES : FLAG_BYTES, MOST_BYTES);
     }
 
-    private synchronized void end(long sentAt, byte @Nullable [] answer) {
+    /**
+     * A further try has to connect first. Two short ones find a cut quickly. Those that may end it wait longer, since a
+     * handshake and TCP's slow start both ways can take a distant peer nine round trips. So do all on a link that is
+     * known to be slow.
+     */
+    private synchronized Duration patience() {
+        Duration silence = network.longestSilence();
+        long usual = fullTook.multipliedBy(3).dividedBy(silence);
+        return silence.multipliedBy(failures < 2 ? Math.clamp(usual + 1, failures + 1, 5) : 5);
+    }
+
+    private synchronized void end(long sentAt, int bytes, byte @Nullable [] answer) {
         long now = REAL_TIME.nanoTime();
+        if (answer != null && bytes >= FULL_BYTES) {
+            fullTook = Duration.ofNanos(now - sentAt);
+            // One that follows a failure may have waited for the fault to end, so the next measures the link again.
+            fullAt = failures == 0 ? now : now - BETWEEN_FULL_ONES.toNanos();
+        }
         if (failures == 0) {
             failingSince = sentAt;
         }

@@ -79,7 +79,7 @@ public final class Reachability {
     void sends(String peer, int code, byte[] body) {
         Echoes own = echoes.get(peer);
         if (own != null && code != Topic.ECHO.code) {
-            own.growTo(body.length);
+            own.growTo(body.length, !Topic.isControl(code));
         }
     }
 
