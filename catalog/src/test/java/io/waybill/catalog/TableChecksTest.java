@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that comes back is served only after one search, which no request waits long for. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -92,9 +91,6 @@ class TableChecksTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The upgrade's search refuses a table for an older snapshot's lost data file",
-            withExceptions = AssertionError.class)
     void aRestoredTableThatAnEarlierReleaseServedIsStillServedAfterTheUpgrade() {
         catalog.table(NAME.name(), "writer").newDelete().deleteFile(live).commit();
         catalog.io.deleteFile(live.location());

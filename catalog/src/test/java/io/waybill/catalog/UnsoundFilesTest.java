@@ -13,7 +13,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files that are damaged or missing when a commit names them, or when their table comes back. */
 class UnsoundFilesTest extends OnOneTable {
@@ -66,9 +65,6 @@ class UnsoundFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An undrop falls back only to tables that were dropped with a purge",
-            withExceptions = AssertionError.class)
     void anUndropReachesAWholeTableBehindOneWhoseFilesAnEngineDeleted() {
         append();
         String whole = table.uuid().toString();

@@ -18,6 +18,8 @@ import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
@@ -63,7 +65,8 @@ public final class TableNames {
     /**
      * The table comes back unchecked, whatever storage says, so an undrop always calls a purge off. Only one that was
      * dropped without a purge, and is seen to lack a file, stays dropped: its engine has deleted it, as Spark does. It gives
-     * way to the last of its name that the catalog is to purge, since nothing else could save that one.
+     * way to the last of its name that the catalog is to purge, since nothing else could save that one, and
+     * otherwise to the last that is whole.
      */
     public static Outcome undrop(Transaction transaction, TableIdentifier name, Ledger ledger, TableSearch search) {
         Parallel.await(ledger.sync()); // No condition covers the time.
@@ -76,6 +79,7 @@ public final class TableNames {
                 ? last
                 : undoable(drops.stream().filter(Dropped::purge), transaction, ledger)
                         .filter(it -> !it.uuid().equalsIgnoreCase(last.uuid()))
+                        .or(() -> newestWhole(drops, transaction, ledger, search))
                         .orElseThrow(() -> new Refusal(
                                 Problem.UNPROCESSABLE,
                                 "Cannot bring back " + name + ": its file " + missing + " is gone"));
@@ -89,6 +93,18 @@ public final class TableNames {
         new Changed(chosen.table.id(), name).record(transaction);
         transaction.announce(Event.of(Event.Kind.UNDROP_TABLE, name, chosen.uuid()));
         return Outcome.done();
+    }
+
+    /** Of a table that was dropped, registered and dropped again, only the last drop has all of its commits. */
+    private static Optional<Undoable> newestWhole(
+            List<Dropped> drops, Transaction transaction, Ledger ledger, TableSearch search) {
+        Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        return drops.stream()
+                .flatMap(drop -> undoable(Stream.of(drop), transaction, ledger).stream())
+                .filter(it -> seen.add(it.uuid()))
+                .skip(1) // which has been searched
+                .filter(it -> knownMissing(it.table, search) == null)
+                .findFirst();
     }
 
     private static @Nullable String knownMissing(TableState table, TableSearch search) {

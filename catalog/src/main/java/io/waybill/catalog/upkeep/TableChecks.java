@@ -35,6 +35,7 @@ import io.waybill.tables.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -283,6 +284,15 @@ public final class TableChecks {
                 return new Finding(checked.epoch, fail(name, table, missing, false));
             }
             SequencedMap<Long, String> broken = search.brokenAmong(snapshots(table));
+            if (!broken.isEmpty() && CheckRow.wasServedUnsearched(row, checked.epoch)) {
+                // It has not come back, so an upgrade must neither stop its writers nor cut its history.
+                LOG.warn(
+                        "Table {} is still served, though {} of its older snapshots lack files such as {}",
+                        MetadataJson.quote(name.toString()),
+                        broken.size(),
+                        MetadataJson.quote(broken.lastEntry().getValue()));
+                broken = Collections.emptySortedMap();
+            }
             if (!broken.isEmpty() && !Arrays.equals(row, CheckRow.consented(checked.epoch))) {
                 return record(basis, tableId, awaitingConsent)
                         ? new Finding(

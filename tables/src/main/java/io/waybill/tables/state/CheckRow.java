@@ -37,6 +37,11 @@ public final class CheckRow {
         return new Packer().fixed(epoch).flag(true).pack();
     }
 
+    /** Whether an earlier release has served the table in this epoch, having found its lists and manifests. */
+    public static boolean wasServedUnsearched(byte @Nullable [] row, long epoch) {
+        return Arrays.equals(row, Longs.toByteArray(epoch));
+    }
+
     /** @param sinceMillis tells this return from an earlier one, whose search must not count */
     public static byte[] unchecked(long sinceMillis) {
         return Longs.toByteArray(-1 - sinceMillis);
