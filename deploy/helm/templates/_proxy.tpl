@@ -4,7 +4,7 @@
 {{- $tracking := list -}}
 {{- range until (int (add .Values.voters .Values.nonVoters)) -}}
   {{- $host := printf "%s-%d.%s" (include "waybill.name" $) . (include "waybill.domain" $) -}}
-  {{- $server := printf "    server pod%d %s:%v verifyhost %s resolvers pods init-addr none" . $host $.Values.ports.http $host -}}
+  {{- $server := printf "    server pod%d %s:%v verifyhost %s resolvers pods init-addr libc,none" . $host $.Values.ports.http $host -}}
   {{- $plain = append $plain $server -}}
   {{- $tracking = printf "%s track ${1}/pod%d" $server . | append $tracking -}}
 {{- end -}}
@@ -15,7 +15,7 @@
 {{- $config = regexReplaceAll `(?m)^ +server n[23] .*\n` $config "" -}}
 {{- $config = regexReplaceAll `(?m)^ +server n1 "\$NODE1"$` $config (join "\n" $plain) -}}
 {{- regexReplaceAll `(?m)^ +server n1 "\$NODE1" track (\w+)/n1$` $config (join "\n" $tracking) }}
-# A pod comes back at another address.
+# A pod comes back at another address. The first is looked up with libc, or a reload would accept before it knows any.
 resolvers pods
     parse-resolv-conf
     # The health checks tell which nodes serve, so an outage of DNS must not take their addresses away.

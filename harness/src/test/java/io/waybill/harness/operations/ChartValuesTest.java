@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the Helm chart makes of its values, where only Kubernetes itself would act on the result. */
 class ChartValuesTest {
@@ -119,7 +118,6 @@ class ChartValuesTest {
     }
 
     @Test
-    @ExpectedToFail("After a reload it answers 503 until DNS has answered")
     void theProxyKnowsItsAddressesBeforeItAccepts() throws Exception {
         assertThat(render("{}").proxyConfig()).doesNotContain("init-addr none");
     }
