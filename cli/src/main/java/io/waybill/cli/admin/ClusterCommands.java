@@ -55,7 +55,9 @@ public final class ClusterCommands {
             })
     void trustDisk(@Mixin Remote remote) {
         remote.client().post("/v1/admin/trust-disk", Map.of());
-        remote.done("The node trusts its disk. The cluster serves once a majority of its voters is up.");
+        remote.done(
+                "The node trusts its disk. The cluster still needs a majority of voters with intact disks:"
+                        + " one whose disk is empty or old goes on waiting for the others. Each node's log says what it waits for.");
     }
 
     @Command(description = "Hash every node's state at one log position. Fails unless all agree.")

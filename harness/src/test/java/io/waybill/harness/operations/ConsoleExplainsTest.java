@@ -34,7 +34,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The console explains real trouble, and finds tables. Each test has a node of its own, since trouble shows for a minute. */
 class ConsoleExplainsTest {
@@ -211,7 +210,6 @@ class ConsoleExplainsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "The page asks for the table 'undefined.undefined'", withExceptions = AssertionError.class)
     void aTablesAddressWithoutANameShowsNoMadeUpOne() {
         browser.awaitText("1 of 1");
 

@@ -55,7 +55,7 @@ class PowerCutRunbookTest {
                             () -> new Socket(node.uri().getHost(), node.uri().getPort()).close()));
             assertThat(returning).noneMatch(LocalService::isReady);
 
-            run(first, "cluster", "trust-disk").output();
+            assertThat(run(first, "cluster", "trust-disk").output()).contains("empty or old goes on waiting");
 
             returning.forEach(LocalService::awaitReady);
             assertThat(client(first).get("/v1/namespaces").toString()).contains("before");

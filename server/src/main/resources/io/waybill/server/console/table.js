@@ -8,6 +8,7 @@ const PAGE = 100;
 /** One table. Its history starts at the route's cursor or snapshot, or else at the newest snapshot. */
 export async function table(route, gaps) {
   const { namespace, name } = route.uuid ? await presentName(route) : route;
+  if (!namespace || !name) throw new Problem("This address names no table. Search for one by its name.");
   const path = `/v1/namespaces/${segment(namespace)}/tables/${segment(name)}`;
   const pageOf = (start, limit) => get(withQuery(`${path}/history`, { ...start, limit, principals: true }));
   const lacking = (part) => (error) => void gaps.push(`${part} could not be read. ${error.message}`);
