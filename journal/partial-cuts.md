@@ -34,4 +34,5 @@ A leader needs the answers of one of them. So a leader that stays is not cut fro
 
 - A node counts any voter that returns echoes towards its majority, even one whose disk is not trusted yet.
 - Loss of a share of the packets, or a narrow link, is no cut while an echo returns every 3 s.
+- Echoes now [follow the traffic](bugs/echoes-fill-a-narrow-network.md), so an idle link is fully tested only every 30 s.
 - A limit of over 10 kB on packets is noticed only once a message that large has been sent between the two nodes.

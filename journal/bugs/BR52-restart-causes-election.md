@@ -1,6 +1,6 @@
 # BR52: a follower's restart can cause an election
 
-**Open,** rank 3.
+**Open** in part, rank 3.
 
 **Found by** models, in [the check of nodes](../outside-check-of-nodes.md) and in tests of forked histories.
 
@@ -12,6 +12,7 @@
 
 **Cause.** A restarted voter that hears too few others [skips every reserved term](forgotten-vote.md), and the others take its term. Which side of a fork halts depends on which leads.
 
-**Suggested fix, not tried.** Let such a voter follow the present leader without voting, and skip only when an election needs it. Have a returning node compare histories before it stands. Add changes of voters to the model.
+**Fix of the first.** The voter asks the leader to fetch the profiles that it cannot (`Survey.widenedByLeader`). It has the same witnesses as before, so the rule and its model stand.
+Following without voting would have needed a new rule. A leader of an earlier release refuses the request, and the voter skips as it did.
 
 **Test.** `TroubledStartsTest.aFollowerThatRestartsOutOfTheOthersReachCausesNoElection`. The fork has none: it needs two elections to end in the same term, which a test cannot force on a busy machine.

@@ -8,4 +8,4 @@
   since a node that once archived onto its own disk has it too.
 - **Test:** `ArchiveSealsTest`.
 - **Cost:** the seal comes just after the first write to the archive. If the node that makes that write lacks the volume, it still seals its own disk: an empty mount point and a new archive look alike.
-  So the volume must be mounted at a cluster's first start, also after a restore. A node that has used the old volume still asks for `_waybill/mounted`, which the runbook now says.
+  So the volume must be mounted at the first use of a location. [Upgrades and restores](upgraded-archiver-seals-its-own-disk.md) were mended later. A node that has used the old volume still asks for `_waybill/mounted`, which the runbook now says.

@@ -19,10 +19,9 @@ These came with the fix of BR15, and no release had them.
 
 ## A reload
 
-**Open,** rank 3.
-
 - **Found by** `v2-python`.
 - **Showed:** over five reloads, 4 of 4,193 and 26 of 10,245 requests got 503. Without reloads, none of 11,507 did.
-- **Likely cause:** with `init-addr none`, the new process accepts before it knows any address.
-- **Not tried:** a file of the servers' state. `init-addr libc` would hold up the start while DNS is down.
-- **Test:** `ChartValuesTest.theProxyKnowsItsAddressesBeforeItAccepts` is expected to fail. It reads only the configuration.
+- **Cause:** with `init-addr none`, the new process accepts before it knows any address.
+- **Fix:** `init-addr libc,none`. With real HAProxy, a stub node and DNS that took 30 ms, five reloads gave 503 to 95 of 3,977 requests before, and to none of 3,552 after.
+- **Cost:** while DNS is down, a start or reload waits for its lookups to time out. The new process could not serve then anyway. A file of the servers' state would mend that too, but needs a socket client in the image.
+- **Test:** `ChartValuesTest.theProxyKnowsItsAddressesBeforeItAccepts` reads only the configuration.

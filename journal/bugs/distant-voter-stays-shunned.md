@@ -6,5 +6,5 @@
 - **Fix:** from the third try on, an echo may take five timeouts. A cut is still found after three.
 - **Test:** `PartialCutTest.aCutEndsThoughAnEchoTakesThreeSeconds`, which failed before.
 - **Cost:** a cut can outlast its cause by up to five timeouts, where it was two. Not measured.
-- **Still open,** rank 3: in one rerun of the tester's case the voter served again and no append failed, but it was taken for cut once more within 20 s, for about 4 s. Two slow echoes in a row still look like a cut.
-  Left to try: count an echo as alive while its bytes arrive. `aNodeWithSlowEchoesStaysReady` is expected to fail.
+- **What it left:** two slow echoes in a row still looked like a cut, and the voter was unready for about 4 s now and then.
+- **Second fix:** an echo may take three times as long as the last full one, up to five timeouts. `aNodeWithSlowEchoesStaysReady` failed before. A real cut of such a link takes up to ten timeouts to find.

@@ -8,5 +8,4 @@
   Having a halted node leave a note was rejected, since a cluster that was stopped throughout never sees the notice.
 - **Cost:** one more read at a start. A cluster that shares its warehouse with an unrelated one that takes over later pauses for 3 s once, refuses the unseen keys of that moment, and searches its tables.
 - **Test:** `FilesAfterATakeoverTest.aClusterThatComesBackSearchesBeforeItServes`, which stands in for 60f72f1d by deleting the newer marks.
-- **Still open:** a restore by that release without a takeover leaves only progress marks, just as a drill from a backup does. Taking those for a replacement would make the live cluster refuse sound keys
-  at its first restart after each drill. Such a successor deletes no file. A cluster that had itself yet to take over cannot tell either. `KeysAfterATakeoverTest.aClusterThatTheLastReleaseOnlyFencedRefusesItsSuccessorsKeys` is expected to fail.
+- **What it left:** a restore without a takeover leaves only progress marks. [Their dates](stand-in-goes-unnoticed.md) now show it.

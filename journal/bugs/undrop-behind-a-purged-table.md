@@ -1,7 +1,5 @@
 # No undrop reaches a whole table behind one that Spark purged
 
-**Open,** rank 3.
-
 **Found by** a model, testing the operator's tools on one node at 60f72f1d. It showed in two runs of two. The cause is from reading.
 
 **How it showed.**
@@ -14,6 +12,6 @@ Both tries failed on the second table's file, though the first was whole. With t
 
 **Cause.** `TableNames.undrop` falls back only to drops with `purgeRequested`.
 
-**Suggested fix, not tried.** After those, try the newest plain drop of another UUID whose refs are whole.
+**Fix.** After those, it takes the newest drop of another UUID whose refs are whole. An earlier drop of the same UUID would lack commits, and is passed over.
 
 **Test.** `UnsoundFilesTest.anUndropReachesAWholeTableBehindOneWhoseFilesAnEngineDeleted`.

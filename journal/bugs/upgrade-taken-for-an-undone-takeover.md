@@ -8,5 +8,4 @@
   The takeover's time in storage was considered instead. `MarkStore` reads no times, and a node with a new disk has none to compare it with.
 - **Test:** `FilesAfterATakeoverTest.aTakeoverFromBeforeAClusterBeganIsNoGapInItsHistory`.
 - **Cost:** one write for each cluster, and one more read at a start.
-- **Still open:** a cluster that has never taken over, and first runs this release as it comes back, notes its successor as the first holder. It then behaves as 60f72f1d did, until its own `take-over`.
-  `aClusterThatIsUpgradedAsItComesBackSearchesBeforeItServes` is expected to fail.
+- **What it left:** a cluster that first runs this release as it comes back notes its successor as the first holder. [The marks' dates](stand-in-goes-unnoticed.md) now show that one.
