@@ -41,6 +41,7 @@ public final class Surveyor {
     private final KnownHosts hosts;
     private final StorageClock storageClock;
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
+    private boolean rests;
 
     public Surveyor(
             RaftConfig config,
@@ -98,8 +99,13 @@ public final class Surveyor {
         });
     }
 
+    /** Skips every second call while nothing is in doubt, since surveys are most of what an idle node sends. */
     public void look() {
         Roster roster = engine.refreshRoster();
+        rests = !rests && guard.isTrusted() && clock.isSet() && clock.isConfirmed() && !leaps.hasLeapt();
+        if (rests) {
+            return;
+        }
         Set<Member> asked = new HashSet<>(roster.voters());
         if (!guard.isTrusted()) {
             asked.addAll(guard.voters());
