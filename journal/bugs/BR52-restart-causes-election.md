@@ -15,4 +15,8 @@
 **Fix of the first.** The voter asks the leader to fetch the profiles that it cannot (`Survey.widenedByLeader`). It has the same witnesses as before, so the rule and its model stand.
 Following without voting would have needed a new rule. A leader of an earlier release refuses the request, and the voter skips as it did.
 
-**Test.** `TroubledStartsTest.aFollowerThatRestartsOutOfTheOthersReachCausesNoElection`. The fork has none: it needs two elections to end in the same term, which a test cannot force on a busy machine.
+**Fix of the second.** The leader itself had granted the returning node's pre-vote. JRaft dates a leader's lease by the most silent voter that it counts as alive, and one that was elected beside a dead voter
+counts it so for six timeouts. A leader that a majority has answered within one timeout now refuses (`RaftAnswers.unlessLeading`), and its next heartbeat halts the returning node.
+If the others have no leader just then, neither side is serving, and either can win.
+
+**Test.** `TroubledStartsTest.aFollowerThatRestartsOutOfTheOthersReachCausesNoElection` and `aLeaderWithAMajorityDoesNotInviteAReturningNodeToStand`.

@@ -3,9 +3,16 @@ package io.waybill.ledger.raft;
 import static io.waybill.ledger.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import io.waybill.ledger.raft.engine.Peers;
+import io.waybill.ledger.raft.net.Network;
+import io.waybill.ledger.raft.net.Topic;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
@@ -74,6 +81,48 @@ class TroubledStartsTest {
             }
 
             assertThat(cluster.directory("n1")).isDirectoryNotContaining("glob:**/damaged-*");
+        }
+    }
+
+    /** Only a node from a forked history can return with a longer log of the leader's term. */
+    @Test
+    void aLeaderWithAMajorityDoesNotInviteAReturningNodeToStand() throws InterruptedException {
+        try (TestCluster cluster = new TestCluster(root, 3).markingEveryCommit(true)) {
+            cluster.tuning = config -> config.electionTimeout(Duration.ofSeconds(4));
+            String returning = "n1";
+            cluster.startAll().crash("n1", "n2", "n3");
+            cluster.start("n2");
+            cluster.start("n3");
+            String leader = cluster.awaitReady().leader();
+            long term = cluster.node(leader).status().term();
+            long id = Long.parseUnsignedLong(cluster.node(leader).cluster(), 16);
+            byte[] preVote = RequestVoteRequest.newBuilder()
+                    .setGroupId("any")
+                    .setServerId(Peers.peer(cluster.member(returning)).toString())
+                    .setPeerId(Peers.peer(cluster.member(leader)).toString())
+                    .setPreVote(true)
+                    .setTerm(term + 1)
+                    .setLastLogTerm(term)
+                    .setLastLogIndex(1_000_000)
+                    .build()
+                    .toByteArray();
+
+            List<byte[]> answers = new ArrayList<>();
+            try (Network network = new Network(cluster.config(returning), () -> id, () -> 4000)) {
+                for (int ballot = 0; ballot < 100; ballot++) {
+                    network.call(cluster.member(leader), Topic.VOTE, preVote, 10_000)
+                            .thenAccept(answers::add)
+                            .exceptionally(_ -> null)
+                            .join();
+                    Thread.sleep(100);
+                }
+            }
+
+            assertThat(answers)
+                    .isNotEmpty()
+                    .allSatisfy(answer -> assertThat(
+                                    RequestVoteResponse.parseFrom(answer).getGranted())
+                            .isFalse());
         }
     }
 

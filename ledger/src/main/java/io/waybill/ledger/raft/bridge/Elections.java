@@ -13,7 +13,6 @@ import com.google.protobuf.Message;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.Member;
-import io.waybill.ledger.raft.Roster;
 import io.waybill.ledger.raft.engine.ApplyLag;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.engine.Leadership;
@@ -69,15 +68,22 @@ public final class Elections {
      * too few to elect another, and resigning would only cost an election when they wake. No answer rests on this time.
      */
     int resignAfterMillis() {
-        Roster roster = engine.roster();
-        long since = MachineClock.REAL_TIME.nanoTime()
-                - MILLISECONDS.toNanos(engine.timeout().mostMillis());
-        long lately = roster.voters().stream()
-                .filter(voter -> answeredAt.getOrDefault(voter, since) - since > 0)
-                .count();
-        return lately >= roster.majority()
+        return votersHeardWithin(engine.timeout().mostMillis())
+                        >= engine.roster().majority()
                 ? timeoutMillis() / 10 * 9
                 : engine.timeout().mostMillis();
+    }
+
+    boolean leadsAMajority() {
+        return leadership.termLed() != 0
+                && votersHeardWithin(timeoutMillis()) + 1 >= engine.roster().majority();
+    }
+
+    private long votersHeardWithin(int millis) {
+        long since = MachineClock.REAL_TIME.nanoTime() - MILLISECONDS.toNanos(millis);
+        return engine.roster().voters().stream()
+                .filter(voter -> answeredAt.getOrDefault(voter, since) - since > 0)
+                .count();
     }
 
     /** JRaft would give up after half of the configured timeout, and so could keep no leader on slow nodes. */

@@ -120,9 +120,19 @@ public final class RaftAnswers {
     private CompletableFuture<byte[]> vote(String candidate, RequestVoteRequest request) {
         require(elections.mayAnswer(candidate, request));
         return runAside(_ -> request.getPreVote()
-                        ? service.handlePreVoteRequest(asFromAKnownVoter(forgivingOwnRemoval(request)))
+                        ? service.handlePreVoteRequest(unlessLeading(asFromAKnownVoter(forgivingOwnRemoval(request))))
                         : service.handleRequestVoteRequest(forgivingOwnRemoval(request)))
                 .thenApply(response -> ExtraField.LIFE.addTo(response, engine.life()));
+    }
+
+    /**
+     * JRaft dates a leader's own lease by the most silent voter that it still bears, so beside a dead one it would agree to be
+     * replaced. A pre-vote that shows an empty log is refused.
+     */
+    private RequestVoteRequest unlessLeading(RequestVoteRequest preVote) {
+        return elections.leadsAMajority()
+                ? preVote.toBuilder().setLastLogTerm(0).setLastLogIndex(0).build()
+                : preVote;
     }
 
     /** JRaft ignores the pre-vote of a voter whose promotion this node has missed, though it would give its vote. */
