@@ -1,6 +1,8 @@
 """Rows and files that come from outside the table."""
 
 import math
+from collections import Counter
+from datetime import date, datetime, timezone
 from typing import Any
 
 import pyarrow as pa
@@ -13,7 +15,6 @@ from test_inherited_bugs import described, stored, table_by_hour, table_of
 from test_rows import WRITES
 
 TRIP = pa.table({"id": [1], "origin": ["Leeds"], "destination": ["York"]})
-NO_BOUNDS = pytest.mark.xfail(strict=True, raises=ValueError, reason="PyIceberg keeps no bounds of a nested column")
 
 
 @pytest.mark.parametrize("write", WRITES)
@@ -48,7 +49,7 @@ def test_add_files_takes_no_other_tables_field_ids(cluster: Cluster, name: str) 
 @pytest.mark.parametrize(
     ("values", "group"), [([0.1, math.nan], 2), (["north", "z" * 5000], 1)], ids=["NaN", "long text"]
 )
-@pytest.mark.parametrize("source", ["key", pytest.param("leg.key", marks=NO_BOUNDS)])
+@pytest.mark.parametrize("source", ["key", "leg.key"])
 def test_add_files_sees_partitions_that_bounds_leave_out(
     cluster: Cluster, name: str, source: str, values: list[Any], group: int
 ) -> None:
@@ -59,6 +60,23 @@ def test_add_files_sees_partitions_that_bounds_leave_out(
 
     with pytest.raises(ValueError, match="Cannot tell a file's partition"):
         table.add_files([stored(table, rows, row_group_size=group)])
+
+
+@pytest.mark.parametrize("value", [0, date(2026, 3, 4), datetime(2026, 3, 4, 5, tzinfo=timezone.utc)], ids=str)
+def test_add_files_gives_a_nested_column_the_partition_that_an_append_does(
+    cluster: Cluster, name: str, value: Any
+) -> None:
+    rows = pa.table({"leg": [{"key": value}, {"key": None}, None]})
+    table = ours(*cluster.uris).create_table(name, rows.schema)
+    table.update_spec().add_identity("leg.key").commit()
+
+    table.append(rows)
+    table.add_files([stored(table, rows[:1]), stored(table, rows[1:])])
+
+    files = Counter((task.file.partition[0], task.file.record_count) for task in table.scan().plan_files())
+    assert list(files.values()) == [2, 2]
+    with pytest.raises(ValueError, match="Cannot tell a file's partition"):
+        table.add_files([stored(table, rows)])
 
 
 def test_a_scan_filters_by_an_imported_partition_that_it_does_not_select(cluster: Cluster, name: str) -> None:

@@ -80,24 +80,34 @@ def test_the_last_snapshot_of_a_staged_write_has_its_result(cluster: Cluster, na
     assert sorted(table.scan().to_arrow()["kg"].to_pylist()) == [6, 10, 30, 40]
 
 
-@pytest.mark.xfail(strict=True, raises=TypeError, reason="PyIceberg looks for the column in the current schema")
 def test_a_delete_rewrites_a_file_whose_partition_column_was_dropped(cluster: Cluster, name: str) -> None:
     table = table_by_hour(cluster, name)
-    table.append(pa.table({"id": [1, 2], "hr": [7, 7]}))
+    table.append(pa.table({"id": [1, 2, 3], "hr": [7, 7, 8]}))
     table.update_spec().remove_field("hr").commit()
     table.update_schema().delete_column("hr").commit()
 
     table.delete("id = 1")
 
+    assert sorted(table.scan().to_arrow()["id"].to_pylist()) == [2, 3]
+    assert [task.file.partition[0] for task in table.scan("id = 3").plan_files()] == [8]
+    table.delete("id = 3")
     assert table.scan().to_arrow().to_pylist() == [{"id": 2}]
 
 
-@pytest.mark.xfail(strict=True, raises=ZeroDivisionError, reason="PyIceberg finds a partition's rows by equality")
 def test_a_partition_may_be_nan(cluster: Cluster, name: str) -> None:
-    rows = pa.table({"kg": [1.0, math.nan]})
+    rows = pa.table({"id": [1, 2, 3, 4], "kg": [1.0, math.nan, None, -math.nan]})
     table = ours(*cluster.uris).create_table(name, rows.schema)
     table.update_spec().add_identity("kg").commit()
 
-    table.append(rows)
+    def ids(where: str = "true") -> list[int]:
+        return sorted(table.scan(where).to_arrow()["id"].to_pylist())
 
-    assert table.scan().count() == 2
+    table.append(rows)
+    assert (ids(), ids("kg is nan"), ids("kg >= 1")) == ([1, 2, 3, 4], [2, 4], [1])
+
+    table.dynamic_partition_overwrite(pa.table({"id": [5], "kg": [math.nan]}))
+    assert ids() == [1, 3, 5]
+    table.delete("kg >= 1")
+    assert ids() == [3, 5]
+    table.delete("kg is nan")
+    assert ids() == [3]

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import builtins
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import pyarrow as pa
@@ -10,7 +11,13 @@ import pyarrow.parquet as pq
 from pyiceberg.io import FileIO
 from pyiceberg.io import pyarrow as stock
 from pyiceberg.manifest import DataFile, FileFormat
-from pyiceberg.partitioning import PartitionField, PartitionSpec
+from pyiceberg.partitioning import (
+    PartitionField,
+    PartitionFieldValue,
+    PartitionKey,
+    PartitionSpec,
+    partition_record_value,
+)
 from pyiceberg.schema import Schema
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform, VoidTransform
@@ -30,6 +37,7 @@ from waybill.rows import foreign_columns
 
 _stock_read_deletes = stock._read_deletes
 _stock_describe_file = stock.parquet_file_to_data_file
+_stock_determine_partitions = stock._determine_partitions
 
 
 class _Projection(stock.ArrowProjectionVisitor):
@@ -106,6 +114,8 @@ class _Statistics(stock.DataFileStatistics):
         source = partition_field.source_id
         if source not in self.column_sizes or isinstance(partition_field.transform, VoidTransform):
             return value
+        if _is_nested(source, schema):
+            return None  # `_describe_file` takes it from the rows.
         if self.null_value_counts.get(source, 0) != (self.record_count if value is None else 0):
             raise ValueError(
                 f"Cannot tell a file's partition: its column {schema.find_column_name(source)} has nulls beside other"
@@ -122,20 +132,53 @@ def _describe_file(io: FileIO, table_metadata: TableMetadata, file_path: str) ->
             raise ValueError(f"{file_path} has another table's field ids for {foreign}. Append its rows instead")
         file = _stock_describe_file(io, table_metadata, file_path)
         for position, field in enumerate(table_metadata.spec().fields):
-            if field.source_id in file.column_sizes and not isinstance(field.transform, VoidTransform):
-                _require_partition(parquet, field, table_metadata.schema(), file.partition[position])
+            if field.source_id not in file.column_sizes or isinstance(field.transform, VoidTransform):
+                continue
+            if _only_rows_tell(field.source_id, table_metadata.schema()):
+                file.partition[position] = _partition_of_rows(parquet, field, table_metadata.schema())
     return file
 
 
-def _require_partition(parquet: pq.ParquetFile, field: PartitionField, schema: Schema, stated: Any) -> None:
-    """Bounds leave out NaNs and texts of over 4 KB, so for those types only the rows can tell."""
-    kind = schema.find_type(field.source_id)
-    if not isinstance(kind, FloatType | DoubleType | StringType | BinaryType | FixedType):
-        return
+def _is_nested(column: int, schema: Schema) -> bool:
+    return all(field.field_id != column for field in schema.fields)
+
+
+def _only_rows_tell(column: int, schema: Schema) -> bool:
+    """Bounds leave out NaNs and texts of over 4 KB, and PyIceberg keeps none of a nested column."""
+    kind = schema.find_type(column)
+    return isinstance(kind, FloatType | DoubleType | StringType | BinaryType | FixedType) or _is_nested(column, schema)
+
+
+def _partition_of_rows(parquet: pq.ParquetFile, field: PartitionField, schema: Schema) -> Any:
     source = str(schema.find_column_name(field.source_id))
     values = stock._get_field_from_arrow_table(parquet.read([source]), source).unique().to_pylist()
-    if any(partition != stated for partition in map(field.transform.transform(kind), values)):
+    transform = field.transform.transform(schema.find_type(field.source_id))
+    partitions = {transform(partition_record_value(field, value, schema)) for value in values}
+    if len(partitions) > 1:
         raise ValueError(f"Cannot tell a file's partition: its column {source} spans several. Append its rows instead")
+    return next(iter(partitions), None)
+
+
+def _partitions(spec: PartitionSpec, schema: Schema, arrow_table: pa.Table) -> Iterator[stock._TablePartition]:
+    """PyIceberg finds a partition's rows by equality, and so finds none for NaN."""
+    keys = {}
+    for field in spec.fields:
+        source = stock._get_field_from_arrow_table(arrow_table, str(schema.find_column_name(field.source_id)))
+        keys[str(field.field_id)] = field.transform.pyarrow_transform(schema.find_type(field.source_id))(source)
+    numbered = pa.table(keys | {"row": pa.array(range(len(arrow_table)), pa.int64())})
+    groups = numbered.group_by(list(keys), use_threads=False).aggregate([("row", "list")])
+    for key, rows in zip(groups.select(list(keys)).to_pylist(), groups["row_list"], strict=True):
+        values = [PartitionFieldValue(field, key[str(field.field_id)]) for field in spec.fields]
+        yield stock._TablePartition(PartitionKey(values, spec, schema), arrow_table.take(rows.values))
+
+
+def _determine_partitions(
+    spec: PartitionSpec, schema: Schema, arrow_table: pa.Table
+) -> Iterable[stock._TablePartition]:
+    has_floats = any(
+        isinstance(field.field_type, FloatType | DoubleType) for field in spec.partition_type(schema).fields
+    )
+    return (_partitions if has_floats else _stock_determine_partitions)(spec, schema, arrow_table)
 
 
 def _read_deletes(io: FileIO, file: DataFile) -> dict[str, pa.ChunkedArray]:
@@ -153,6 +196,7 @@ def install() -> None:
     vars(stock).update(
         ArrowProjectionVisitor=_Projection,
         DataFileStatistics=_Statistics,
+        _determine_partitions=_determine_partitions,
         _get_column_projection_values=_partition_values,
         _read_deletes=_read_deletes,
         parquet_file_to_data_file=_describe_file,

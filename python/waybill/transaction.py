@@ -41,6 +41,7 @@ from pyiceberg.typedef import EMPTY_DICT, Record
 
 from waybill.files import vet
 from waybill.filters import same_as, two_valued
+from waybill.old_specs import with_typed_specs
 from waybill.resender import stating
 from waybill.rows import without_foreign_ids
 from waybill.settings import without_class_to_load
@@ -77,6 +78,7 @@ class WaybillTransaction(Transaction):
     @property
     def table_metadata(self) -> TableMetadata:
         metadata = without_class_to_load(update_table_metadata(self._planned_on(), self._updates))
+        metadata = with_typed_specs(metadata)
         if self._chain_start is not None:
             metadata = _as_if_published(self._updates[self._chain_start :], metadata)
         return _as_read_on(self._step_branch, metadata) if self._in_step else metadata
