@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that restarts without a volume or a setting that it had. */
 class MisplacedNodeTest {
@@ -74,9 +73,6 @@ class MisplacedNodeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An open node refuses an unknown host with 403 before it looks at the key",
-            withExceptions = AssertionError.class)
     void theResendOfALandedCommitInvitesNoCleanUp() throws IOException {
         String key = Rest.newKey();
         checkState(commitThroughBalancer(key) == 200);
@@ -85,7 +81,7 @@ class MisplacedNodeTest {
         Files.writeString(config, Files.readString(config).replaceAll("http.allowed-hosts=.*", ""));
         node.start().awaitReady();
 
-        assertThat(commitThroughBalancer(key)).isNotIn(400, 401, 403, 404, 409);
+        assertThat(commitThroughBalancer(key)).isEqualTo(504);
     }
 
     /** Java's HTTP client does not let its caller set the host. */

@@ -29,7 +29,14 @@ public final class OpenGate implements Gate {
         // A site can point its own name at this address, and then its pages count as the same origin.
         String host = call.header("Host", "localhost");
         if (!isOurs(host)) {
-            throw refusal("requests for the host '%s' unless http.allowed-hosts names it".formatted(host));
+            Rejection refusal =
+                    refusal("requests for the host '%s' unless http.allowed-hosts names it".formatted(host));
+            // A node with another list may have applied this change, and a 403 would have its files deleted.
+            throw route.access() == Route.Access.WRITER
+                    ? new Rejection(
+                            Problem.OUTCOME_UNKNOWN,
+                            refusal.reason() + ". This node changed nothing, but another may have")
+                    : refusal;
         }
         String origin = call.header("Origin");
         if (origin != null && !origin.endsWith("://" + host)) {
