@@ -15,6 +15,8 @@ import io.waybill.catalog.keys.Decider;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.Fingerprint;
 import io.waybill.catalog.keys.Outcome;
+import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.Keys;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.iceberg.catalog.Namespace;
 import org.junit.jupiter.api.Test;
@@ -114,6 +117,27 @@ class OpenAccessTest {
 
         assertThat(first.apply(() -> {}).status()).as("its resend").isEqualTo(204);
         assertThat(landed).containsOnlyOnce(true);
+    }
+
+    @Test
+    void theKeyOfAProvidersPrincipalThatNoGrantNamesLandsOnce() {
+        secured.agreeWithCluster().join();
+        UUID key = Keys.mint(ledger.now(), new Random(1));
+        Caller anyone = new Caller("", "", key.toString(), key, null);
+        Request drop = new Request(Operation.DROP_TABLE, Namespace.of("db"), "t", Map.of(), new byte[0], anyone);
+        List<Edit> groupsGrant = List.of(
+                RuleRows.put(new Grant("oidc-group:ops", Grant.Level.ADMIN, Scope.CATALOG)),
+                new Edit.Put(RuleRows.VERSION, RuleRows.newVersion()));
+        ledger.propose(new Command(null, List.of(), groupsGrant)).join();
+        Principal member = new Principal("oidc:ana", "oidc:ana", 0, List.of("oidc-group:ops"));
+        List<Boolean> landed = new ArrayList<>();
+
+        secured.atEntry(request -> CompletableFuture.completedFuture(decide(request, () -> {}, landed)))
+                .handle(drop.by(anyone.as(member)))
+                .join();
+        var _ = open(true).atOwner(request -> decide(request, () -> {}, landed)).apply(drop);
+
+        assertThat(landed).containsExactly(true, false);
     }
 
     /** Decides a request on a node of its own, which does something else just before it proposes. */
