@@ -19,12 +19,13 @@
 **Fix.**
 
 - Endpoints carry the table's UUID. If the name has lost that table in the last day, the node finds its new name and judges the grants on both.
+- A rename notes who had grants on the name (`LastUsers`). While they keep them, their reads are signed for an hour after a swap, and for a minute while the name is free. A later grant opens nothing.
 - The tag under which a node keeps a table's directories has a hash of them.
 
-**Test.** `SignedAccessTest.aQueryReadsOnAfterItsTableIsRenamed`, `aRenameIntoAClosedNamespaceEndsAQueryAndShowsItNoName` and `aLoadOpensADirectoryThatWasJustAdded`.
+**Test.** `SignedAccessTest.aQueryReadsOnAfterItsTableIsRenamed`, `aQueryUnderATablesOwnGrantReadsOnAfterASwap`, `aGrantAfterASwapDoesNotOpenTheRetiredTable`, `aRenameIntoAClosedNamespaceEndsAQueryAndShowsItNoName` and `aLoadOpensADirectoryThatWasJustAdded`.
 
 **Cost.** Each signature, and each load with access, lists the table's directories in the ledger. Each node walks all names once for a renamed table that is still being read. Speed was not measured.
 
-**What stays open.** A grant on the table alone stays with the name, so its query stops at a swap (`aQueryUnderATablesOwnGrantReadsOnAfterASwap`).
-Letting it follow would also open the retired table to whoever is granted the name later.
-Stock PyIceberg's signer still ends with its token (`test_a_stock_tables_signer_outlives_its_token`). A ticket in the endpoint would be a second credential that outlives the token, and was not built.
+**What stays open.** Stock PyIceberg's signer still ends with its token (`test_a_stock_tables_signer_outlives_its_token`).
+It sends only what it had at the load. To serve it for ever, the catalog would have to accept an expired token, or put a credential without an end into the endpoint.
+Either lets a stolen token, or a principal that its provider has removed, reach storage for good. That is worse than the refusal, so neither was built.

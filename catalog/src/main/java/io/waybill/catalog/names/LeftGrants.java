@@ -4,14 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Caller;
+import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +24,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * The grants that a table, view or namespace left on its name when it was renamed, dropped or unregistered. They were meant
  * for it, so no other gets the name while they last, unless it is swapped in.
+ *
+ * <p>Every grant on a free name counts as left, unless it was <em>promised</em> to the next of that name. Its mark says
+ * only what it was for, and releases up to 60f72f1d wrote none.
  */
 public record LeftGrants(Transaction transaction, Name name) {
     /** On the reply by which the catalog hands a change back, so that its node ends the grants and sends it again. */
     public static final String IN_THE_WAY = "Waybill-Left-Grants";
 
+    /** The cluster format from which on every node marks grants. */
+    private static final long ALL_MARK = 3;
+
     /** @param table empty for the namespace's own name */
     public record Name(Namespace namespace, String table) {
         private byte[] key() {
-            return table.isEmpty() ? Names.key(namespace) : Names.key(TableIdentifier.of(namespace, table));
+            return table.isEmpty() ? Names.key(namespace) : Names.key(ofTable());
+        }
+
+        private TableIdentifier ofTable() {
+            return TableIdentifier.of(namespace, table);
         }
 
         private byte[] grantKey(String holder) {
@@ -60,7 +75,13 @@ public record LeftGrants(Transaction transaction, Name name) {
         }
 
         public boolean isStillIn(Transaction transaction) {
-            return Arrays.equals(transaction.get(key()), rowOf(uuid));
+            return equals(new LeftGrants(transaction, name).markOf(holder));
+        }
+
+        /** The mark stays, or is now written, to keep the name free while nodes may have copies of the grant. */
+        public void endGrant(Transaction transaction) {
+            transaction.delete(grantKey());
+            transaction.put(key(), rowOf(uuid));
         }
     }
 
@@ -72,8 +93,15 @@ public record LeftGrants(Transaction transaction, Name name) {
         this(transaction, new Name(namespace, ""));
     }
 
-    public static byte[] keyOf(Name name, String holder) {
-        return prefix(name).raw(holder.getBytes(UTF_8)).pack();
+    /**
+     * For a grant that is being set: it is meant for what has the name, or else for the next. The name is no condition, or
+     * the holder could keep its lowering stale. A drop or create that lands meanwhile counts as coming after the grant.
+     */
+    public void renew(String holder) {
+        transaction.delete(keyOf(name, holder));
+        if (transaction.uncheckedRows().get(name.key()) == null) {
+            transaction.put(promiseKey(holder), new byte[0]);
+        }
     }
 
     /** A rename is the second half of a swap if it stays in its namespace, and its principal freed the name in the last day. */
@@ -81,14 +109,23 @@ public record LeftGrants(Transaction transaction, Name name) {
             Transaction transaction, TableIdentifier from, TableIdentifier to, @Nullable String uuid, Caller caller) {
         new LeftGrants(transaction, from).leave(uuid, caller);
         LeftGrants found = new LeftGrants(transaction, to);
-        if (from.namespace().equals(to.namespace())
-                && Arrays.equals(
-                        transaction.uncheckedRows().note(prefix(found.name).pack()),
-                        rowOf(caller.principal().id()))) {
+        if (from.namespace().equals(to.namespace()) && found.wasJustFreedBy(caller)) {
             found.marks().forEach(mark -> transaction.delete(mark.key()));
+            found.forgetPromises();
         } else {
             found.admit(uuid);
         }
+    }
+
+    /** During an upgrade, a node that notes no principal may have served a swap's first half. */
+    private boolean wasJustFreedBy(Caller caller) {
+        Rows rows = transaction.uncheckedRows();
+        byte[] note = rows.note(prefix(name).pack());
+        return note != null
+                ? Arrays.equals(note, rowOf(caller.principal().id()))
+                : ClusterFormat.inForce(rows) < ALL_MARK
+                        && !transaction.hasRowsUnder(prefix(name))
+                        && !FormerName.of(rows, name.ofTable()).isEmpty();
     }
 
     /** Marks the name's grants, as it becomes free. The UUID is null only if the transaction is already stale. */
@@ -96,6 +133,8 @@ public record LeftGrants(Transaction transaction, Name name) {
         if (mark(requireNonNullElse(uuid, ""))) {
             transaction.edit(List.of(
                     new Edit.Note(prefix(name).pack(), rowOf(caller.principal().id()))));
+            new LastUsers(name.ofTable(), requireNonNullElse(uuid, ""))
+                    .note(transaction, caller.principal(), grantees());
         }
     }
 
@@ -110,11 +149,7 @@ public record LeftGrants(Transaction transaction, Name name) {
             return false;
         }
 
-        for (String holder : GrantKeys.holders(transaction.uncheckedRows())) {
-            if (transaction.uncheckedRows().get(name.grantKey(holder)) != null) {
-                transaction.put(keyOf(name, holder), rowOf(uuid));
-            }
-        }
+        grantees().forEach(holder -> transaction.put(keyOf(name, holder), rowOf(uuid)));
         return true;
     }
 
@@ -134,6 +169,11 @@ public record LeftGrants(Transaction transaction, Name name) {
             }
             transaction.delete(mark.key());
         }
+        forgetPromises();
+    }
+
+    private void forgetPromises() {
+        holdersUnder(promises()).forEach(holder -> transaction.delete(promiseKey(holder)));
     }
 
     /** Those that must end before a principal uses the name again. */
@@ -151,17 +191,67 @@ public record LeftGrants(Transaction transaction, Name name) {
                         .anyMatch(it -> it instanceof Condition.StartsWith basis && Arrays.equals(basis.key(), grant));
     }
 
+    /** The grants are read first, since one that is ended meanwhile leaves a mark. */
     private List<Mark> marks() {
-        List<Mark> marks = new ArrayList<>();
-        byte[] start = prefix(name).pack();
+        Set<String> holders = new TreeSet<>(grantees());
         if (transaction.hasRowsUnder(prefix(name))) {
-            transaction.uncheckedRows().scan(start, prefix(name).packEnd(), (key, row) -> {
-                transaction.require(new Condition.StartsWith(key, row));
-                String holder = new String(key, start.length, key.length - start.length, UTF_8);
-                return marks.add(new Mark(name, holder, new Unpacker(row).text()));
-            });
+            holders.addAll(holdersUnder(prefix(name)));
         }
-        return marks;
+        return holders.stream()
+                .flatMap(holder -> Stream.ofNullable(markOf(holder)))
+                .toList();
+    }
+
+    private @Nullable Mark markOf(String holder) {
+        byte[] row = transaction.get(keyOf(name, holder));
+        if (row != null) {
+            return new Mark(name, holder, new Unpacker(row).text());
+        }
+        // A condition on the grant would pass for one that the change rests on.
+        boolean isLeft = !transaction.exists(promiseKey(holder))
+                && !transaction.exists(name.key())
+                && transaction.uncheckedRows().get(name.grantKey(holder)) != null;
+        return isLeft ? new Mark(name, holder, lastUuid()) : null;
+    }
+
+    /** Of the table that had the name last, or empty if none has had it lately. */
+    private String lastUuid() {
+        List<FormerName> former =
+                name.table.isEmpty() ? List.of() : FormerName.of(transaction.uncheckedRows(), name.ofTable());
+        return former.isEmpty()
+                ? ""
+                : requireNonNullElse(Uuids.of(transaction, former.getLast().tableId()), "");
+    }
+
+    private List<String> grantees() {
+        Rows rows = transaction.uncheckedRows();
+        return GrantKeys.holders(rows).stream()
+                .filter(holder -> rows.get(name.grantKey(holder)) != null)
+                .toList();
+    }
+
+    private List<String> holdersUnder(Packer prefix) {
+        List<String> holders = new ArrayList<>();
+        byte[] start = prefix.pack();
+        transaction
+                .uncheckedRows()
+                .scan(
+                        start,
+                        prefix.packEnd(),
+                        (key, _) -> holders.add(new String(key, start.length, key.length - start.length, UTF_8)));
+        return holders;
+    }
+
+    private static byte[] keyOf(Name name, String holder) {
+        return prefix(name).raw(holder.getBytes(UTF_8)).pack();
+    }
+
+    private byte[] promiseKey(String holder) {
+        return promises().raw(holder.getBytes(UTF_8)).pack();
+    }
+
+    private Packer promises() {
+        return Names.write(name.namespace, new Packer().tag('A').tag('w')).text(name.table);
     }
 
     private static byte[] rowOf(String text) {

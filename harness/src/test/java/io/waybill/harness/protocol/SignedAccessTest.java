@@ -23,7 +23,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the signer that a reply names will sign, once names, grants or directories have changed. */
 class SignedAccessTest {
@@ -92,9 +91,6 @@ class SignedAccessTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A table's grant stays with its name, so that a rename can close a table",
-            withExceptions = AssertionError.class)
     void aQueryUnderATablesOwnGrantReadsOnAfterASwap() {
         JsonNode loaded = create(writer);
         waybill("grant", "set", team, "read", "--table", team + ".t");
@@ -103,14 +99,66 @@ class SignedAccessTest {
         checkState(signs(loaded, fileIn(loaded)));
 
         rename("t", team, "old");
+        assertThat(signs(loaded, fileIn(loaded))).as("between the renames").isTrue();
         rename("rebuilt", team, "t");
 
         assertThat(signs(loaded, fileIn(loaded))).isTrue();
+        waybill("grant", "set", team, "write", "--table", team + ".t");
+        assertThat(signs("PUT", loaded, fileIn(loaded))).isFalse();
+        waybill("grant", "set", team, "read", "--table", team + ".other");
+        waybill("grant", "set", team, "none", "--table", team + ".t");
+        assertThat(signs(loaded, fileIn(loaded))).isFalse();
+    }
+
+    @Test
+    void aGrantAfterASwapDoesNotOpenTheRetiredTable() {
+        JsonNode loaded = create(writer);
+        waybill("grant", "set", team, "none", "--namespace", team);
+        swap();
+
+        waybill("grant", "set", team, "read", "--table", team + ".t");
+
+        assertThat(signs(loaded, fileIn(loaded))).isFalse();
+    }
+
+    @Test
+    void aTablesOwnGrantDoesNotFollowItIntoAnotherNamespace() {
+        JsonNode loaded = create(writer);
+        waybill("grant", "set", team, "read", "--table", team + ".t");
+        succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"vault\"]}"));
+
+        rename("t", "vault", "t");
+
+        assertThat(signs(loaded, fileIn(loaded))).isFalse();
+    }
+
+    @Test
+    void aTableThatAnotherDroppedOrTheCatalogIsToPurgeIsClosedAtOnce() {
+        JsonNode dropped = create(writer);
+        succeed(admin.send("DELETE", tables + "/t", ""));
+        JsonNode purged = create(writer);
+        succeed(writer.send("DELETE", tables + "/t?purgeRequested=true", ""));
+
+        assertThat(signs(dropped, fileIn(dropped))).isFalse();
+        assertThat(signs(purged, fileIn(purged))).isFalse();
+    }
+
+    @Test
+    void aDroppedTableThatIsRegisteredElsewhereIsClosedToItsDropper() {
+        JsonNode loaded = create(writer);
+        succeed(writer.send("DELETE", tables + "/t", ""));
+        assertThat(signs("DELETE", loaded, fileIn(loaded))).isTrue();
+
+        succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"heir\"]}"));
+        succeed(admin.post(
+                "/v1/namespaces/heir/register",
+                "{\"name\": \"t\", \"metadata-location\": %s}".formatted(loaded.get("metadata-location"))));
+
+        assertThat(signs("DELETE", loaded, fileIn(loaded))).isFalse();
     }
 
     /** Spark's PURGE sends a plain drop, and then reads the table's manifests to find its files. */
     @Test
-    @ExpectedToFail(value = "A drop ends a table's signatures at once", withExceptions = AssertionError.class)
     void theEngineThatDropsATableCanStillReadItToPurgeIt() {
         JsonNode loaded = create(writer);
         checkState(signs(loaded, fileIn(loaded)));
@@ -177,11 +225,15 @@ class SignedAccessTest {
     }
 
     private boolean signs(JsonNode reply, String file) {
+        return signs("GET", reply, file);
+    }
+
+    private boolean signs(String method, JsonNode reply, String file) {
         String endpoint = reply.at("/config/signer.endpoint").asText();
         String uri = file.replace("s3://", cluster.storageProperties().get("s3.endpoint") + "/");
-        String read =
-                "{\"region\": \"us-east-1\", \"method\": \"GET\", \"uri\": \"%s\", \"headers\": {}}".formatted(uri);
-        return !endpoint.isEmpty() && writer.post("/" + endpoint, read).status() == 200;
+        String request = "{\"region\": \"us-east-1\", \"method\": \"%s\", \"uri\": \"%s\", \"headers\": {}}"
+                .formatted(method, uri);
+        return !endpoint.isEmpty() && writer.post("/" + endpoint, request).status() == 200;
     }
 
     private static String fileIn(JsonNode reply) {

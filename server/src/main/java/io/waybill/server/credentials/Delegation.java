@@ -14,6 +14,7 @@ import io.waybill.catalog.Operation;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.names.LastUsers;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
@@ -36,6 +37,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -90,8 +92,7 @@ public final class Delegation implements AutoCloseable {
                 "GET " + TABLE + "/credentials",
                 Access.READER,
                 call -> serve(
-                        call,
-                        tableOf.apply(call),
+                        permitByGrants(call, tableOf.apply(call)),
                         permit -> mechanism.handOut(permit).thenApply(Handout::alone))));
         mechanism
                 .posts()
@@ -99,8 +100,7 @@ public final class Delegation implements AutoCloseable {
                         "POST " + TABLE + "/" + path,
                         Access.READER,
                         call -> serve(
-                                call,
-                                tableOf.apply(call),
+                                permitToSign(call, tableOf.apply(call)),
                                 permit -> supplyAsync(() -> handler.apply(call, permit), Threads.VIRTUAL)))));
         return routes;
     }
@@ -127,18 +127,52 @@ public final class Delegation implements AutoCloseable {
     }
 
     /** A query that runs across a rename keeps its table, if its principal has a grant on both names. */
-    private CompletableFuture<Reply> serve(
-            Call call, TableIdentifier name, Function<Permit, CompletableFuture<Reply>> answer) {
+    private CompletableFuture<Permit> permitByGrants(Call call, TableIdentifier name) {
         String uuid = call.query().get(Permit.UUID);
-        return grants.privilegeOf(call.principal(), name, null)
-                .thenCompose(privilege -> {
-                    CompletableFuture<Permit> byName = permit(call, name, privilege);
-                    return uuid == null
-                            ? byName
-                            : byName.handle((permit, failure) -> failure == null && uuid.equals(permit.uuid()))
-                                    .thenCompose(isMeant -> isMeant ? completedFuture(name) : finder.follow(name, uuid))
-                                    .thenCompose(now -> now.equals(name) ? byName : afterRename(call, now));
-                })
+        return grants.privilegeOf(call.principal(), name, null).thenCompose(privilege -> {
+            CompletableFuture<Permit> byName = permit(call, name, privilege);
+            return uuid == null
+                    ? byName
+                    : byName.handle((permit, failure) -> failure == null && uuid.equals(permit.uuid()))
+                            .thenCompose(isMeant -> isMeant ? completedFuture(name) : finder.follow(name, uuid))
+                            .thenCompose(now -> now.equals(name) ? byName : afterRename(call, now));
+        });
+    }
+
+    /**
+     * Vended keys outlast a swap or a drop, so signatures go on too, for the {@link LastUsers} that still have their grant on
+     * the name.
+     */
+    private CompletableFuture<Permit> permitToSign(Call call, TableIdentifier name) {
+        String uuid = call.query().get(Permit.UUID);
+        CompletableFuture<Permit> usual = permitByGrants(call, name);
+        return usual.exceptionallyCompose(failure ->
+                uuid != null && Throwables.getRootCause(failure) instanceof Refusal refusal
+                        ? permitToFinish(call.principal(), name, uuid, refusal.problem())
+                                .thenCompose(permit -> permit.map(CompletableFuture::completedFuture)
+                                        .orElse(usual))
+                        : usual);
+    }
+
+    private CompletableFuture<Optional<Permit>> permitToFinish(
+            Principal principal, TableIdentifier name, String uuid, Problem obstacle) {
+        return switch (obstacle) {
+            case FORBIDDEN ->
+                grants.holdersFor(principal)
+                        .thenCompose(holders -> finder.swappedOut(name, uuid, holders))
+                        .thenApply(found -> found.map(table -> table.permit(principal, Privilege.READ, name)));
+            case NO_SUCH_TABLE ->
+                grants.privilegeOf(principal, name, null)
+                        .thenCombine(
+                                finder.droppedBy(principal, name, uuid),
+                                (privilege, found) -> found.map(table -> table.permit(principal, privilege, name)));
+            default -> completedFuture(Optional.empty());
+        };
+    }
+
+    private CompletableFuture<Reply> serve(
+            CompletableFuture<Permit> permitted, Function<Permit, CompletableFuture<Reply>> answer) {
+        return permitted
                 .thenCompose(permit -> answer.apply(permit)
                         .thenCompose(reply -> grants.confirm(permit.principal(), permit.table(), permit.privilege())
                                 .thenApply(_ -> reply)))

@@ -9,6 +9,7 @@ import com.google.common.collect.Iterables;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.FormerName;
+import io.waybill.catalog.names.LastUsers;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
@@ -23,6 +24,7 @@ import io.waybill.tables.state.Head;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -35,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryFinder {
     private static final Duration MAX_AGE = Duration.ofMinutes(1);
+
+    /** How long a query or a purge may go on after its table has lost its name. Vended keys last as long by default. */
+    private static final Duration TIME_TO_FINISH = Duration.ofHours(1);
+
+    /** How long a name may be free between a swap's two renames. */
+    private static final Duration TIME_TO_SWAP = Duration.ofMinutes(1);
 
     private final Ledger ledger;
     private final TableDirectories.Bounds bounds;
@@ -88,6 +96,31 @@ final class DirectoryFinder {
         });
     }
 
+    /** A table that was just swapped out within its namespace, if one of these holders had a grant on its name then. */
+    CompletableFuture<Optional<Found>> swappedOut(TableIdentifier name, String uuid, List<String> holders) {
+        return synced(rows -> lost(rows, name, uuid, rows.get(Names.key(name)) == null ? TIME_TO_SWAP : TIME_TO_FINISH)
+                .filter(_ -> holders.stream().anyMatch(holder -> new LastUsers(name, uuid).hasReader(rows, holder)))
+                .filter(id -> Stream.ofNullable(nameOf(rows, id))
+                        .anyMatch(now -> now.namespace().equals(name.namespace())))
+                .findFirst()
+                .map(id -> read(rows, name, id)));
+    }
+
+    /** A table that this principal has just dropped, unless it has come back under any name. */
+    CompletableFuture<Optional<Found>> droppedBy(Principal principal, TableIdentifier name, String uuid) {
+        return synced(rows -> lost(rows, name, uuid, TIME_TO_FINISH)
+                .filter(id -> new LastUsers(name, uuid).hasDropper(rows, id, principal))
+                .findFirst()
+                .map(id -> read(rows, name, id)));
+    }
+
+    private Stream<Long> lost(Rows rows, TableIdentifier name, String uuid, Duration within) {
+        return FormerName.of(rows, name).stream()
+                .filter(former -> former.atMillis() > ledger.now() - within.toMillis())
+                .map(FormerName::tableId)
+                .filter(Uuids.tables(rows, uuid)::contains);
+    }
+
     private @Nullable TableIdentifier nameOf(Rows rows, Long tableId) {
         return newNames.asMap().compute(tableId, (_, known) -> {
             if (known != null && tableId.equals(Names.tableId(rows.get(Names.key(known))))) {
@@ -117,6 +150,10 @@ final class DirectoryFinder {
         // A swap may have landed since the owner's reply.
         Long tableId =
                 shown == null ? Names.tableId(rows.get(Names.key(name))) : Long.valueOf(TableReads.tableOf(shown));
+        return read(rows, name, tableId);
+    }
+
+    private Found read(Rows rows, TableIdentifier name, @Nullable Long tableId) {
         Definition.Placement placement = tableId == null ? null : Definition.placement(rows, tableId);
         if (tableId == null || placement == null) {
             throw Names.noSuchTable(name);

@@ -1,6 +1,7 @@
 package io.waybill.server.credentials;
 
 import io.waybill.catalog.Principal;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ public interface Grants {
      * @param latestRules the {@link #RULES} of this request's own load, which spare this node a read index
      */
     CompletableFuture<Privilege> privilegeOf(Principal principal, TableIdentifier table, @Nullable String latestRules);
+
+    /** The names whose grants count for a principal: its own and its groups'. */
+    CompletableFuture<List<String>> holdersFor(Principal principal);
 
     /** Succeeds only if no revocation of that access has returned. */
     CompletableFuture<?> confirm(Principal principal, TableIdentifier table, Privilege privilege);

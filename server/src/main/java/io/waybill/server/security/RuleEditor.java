@@ -139,8 +139,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                             .forEach(level -> rules.revocations().countEarlier(transaction, level));
                 }
                 transaction.edit(List.of(RuleRows.put(grant)));
-                // Set on a free name, it is meant for the next table or namespace.
-                grant.scope().name().ifPresent(name -> transaction.delete(LeftGrants.keyOf(name, grant.principal())));
+                grant.scope().name().ifPresent(name -> new LeftGrants(transaction, name).renew(grant.principal()));
                 if (grant.level() == Level.ADMIN && grant.scope().equals(Scope.CATALOG)) {
                     return Effect.UNCONFINES;
                 }
@@ -175,7 +174,7 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
         }
         change(basis, transaction -> {
             marks.stream().filter(mark -> mark.isStillIn(transaction)).forEach(mark -> {
-                transaction.delete(mark.grantKey());
+                mark.endGrant(transaction);
                 if (!hasAccount(mark.holder())) {
                     remember(transaction, Principal.named(mark.holder()));
                 }

@@ -43,6 +43,12 @@ record TableGrants(RuleBook rules) implements Grants {
         return rules.check(current -> current.require(principal, level, scopeOf(table)));
     }
 
+    @Override
+    public CompletableFuture<List<String>> holdersFor(Principal principal) {
+        return rules.check(current ->
+                current.holdersFor(principal).stream().map(Rules.Holder::name).toList());
+    }
+
     CompletableFuture<Predicate<TableIdentifier>> readableBy(Principal principal) {
         return rules.current().thenApply(current -> table -> current.allows(principal, Level.READ, scopeOf(table)));
     }
