@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.loans.Borrower;
 import io.waybill.catalog.turns.Turns;
 import io.waybill.catalog.turns.Writer;
@@ -36,7 +37,7 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 3, 2", "4, 1, 2", "15, 1, 4", "15, 3, 4", "40, 1, 4"})
+    @CsvSource({"0, 3, 2", "4, 1, 2", "15, 1, 3", "15, 3, 3", "45, 1, 3"})
     void writersThatKeepUpWithTheirTableLandOneAfterAnother(int lists, int morePerSecond, int attempts) {
         for (int i = 0; i < 10; i++) {
             assertThat(new Statement(lists, morePerSecond).commit()).isEqualTo(attempts);
@@ -53,18 +54,37 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @Test
-    void aWriterThatFallsBehindWastesNoTurn() {
+    void aWriterThatFallsBehindStillLands() {
         Statement overwrite = new Statement(15, 8);
 
-        int turnsUsed = overwrite.commit() == GAVE_UP ? 0 : 1;
-
-        assertThat(overwrite.turnsGiven).isEqualTo(turnsUsed);
+        assertThat(overwrite.commit()).isEqualTo(3);
+        assertThat(overwrite.turnsGiven).isOne();
     }
 
     @Test
-    @ExpectedToFail(value = "It gets no turn, and loses every race without one", withExceptions = AssertionError.class)
-    void aWriterThatFallsBehindStillLands() {
-        assertThat(new Statement(15, 8).commit()).isNotEqualTo(GAVE_UP);
+    @ExpectedToFail(value = "No turn is as long as its next attempt", withExceptions = AssertionError.class)
+    void soDoesOneThatNeedsOverFiveSeconds() {
+        assertThat(new Statement(40, 8).commit()).isNotEqualTo(GAVE_UP);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, true", "33, false"})
+    void aTableRestsFromSuchWritersOnceTheyHaveHeldUpManyAppends(int held, boolean nextLands) {
+        for (int i = 0; i < 2; i++) {
+            Statement overwrite = new Statement(15, 8);
+            assertThat(Stream.generate(overwrite::attempt).limit(2)).containsOnly(false);
+            assertThat(overwrite.load()).as("has a turn").isTrue();
+            List<Thread> appends = Stream.generate(this::heldAppend).limit(held).toList();
+            assertThat(overwrite.finish()).isTrue();
+            appends.forEach(Uninterruptibles::joinUninterruptibly);
+        }
+
+        Statement next = new Statement(15, 8);
+        assertThat(Stream.generate(next::attempt).limit(3)).containsExactly(false, false, nextLands);
+        assertThat(new Statement(0, 0).commit()).isEqualTo(2);
+        assertThat(new Statement(15, 0).commit()).isEqualTo(3);
+        clock.advance(Duration.ofSeconds(40));
+        assertThat(new Statement(15, 8).commit()).isEqualTo(3);
     }
 
     /** Its first attempt looks like that of a writer which skips appends. */
@@ -108,18 +128,18 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @Test
-    void aSlowFirstAttemptDoesNotHideThatAWriterFallsBehind() {
+    void aWriterThatFallsBehindAfterASlowFirstAttemptWastesNoTurn() {
         Statement overwrite = new Statement(0, 11);
         overwrite.beforeSending = () -> clock.advance(Duration.ofMillis(800));
         overwrite.attempt();
         overwrite.beforeSending = () -> {};
 
-        assertThat(overwrite.commit()).isEqualTo(GAVE_UP);
-        assertThat(overwrite.turnsGiven).isZero();
+        assertThat(overwrite.commit()).isEqualTo(2);
+        assertThat(overwrite.turnsGiven).isOne();
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "3, 1"})
+    @CsvSource({"1, 0", "2, 1"})
     void aMoveOfItsTableNeitherProvesAWriterNorUndoesItsProof(int losses, int turnsThere) {
         assertThat(Stream.generate(new Statement(15, 1)::attempt).limit(losses)).containsOnly(false);
 
@@ -157,11 +177,11 @@ class RevalidationsTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {15, 40})
+    @ValueSource(ints = {15, 45})
     void aValidLongValidationLandsSoonAfterAnotherWasAbandoned(int lists) {
         abandonLongTurn(lists);
 
-        assertThat(new Statement(lists, 1).commit()).isEqualTo(4);
+        assertThat(new Statement(lists, 1).commit()).isEqualTo(3);
     }
 
     @Test
@@ -179,9 +199,10 @@ class RevalidationsTest extends OnOneTable {
         barred.attempt();
         barred.attempt();
         assertThat(barred.load()).as("has a turn").isFalse();
+        assertThat(barred.turnsGiven).isZero();
         assertThat(new Statement(0, 0).commit()).isEqualTo(2);
         clock.advance(Duration.ofSeconds(50));
-        assertThat(new Statement(30, 1).commit()).isEqualTo(4);
+        assertThat(new Statement(30, 1).commit()).isEqualTo(3);
     }
 
     @ParameterizedTest
@@ -250,22 +271,27 @@ class RevalidationsTest extends OnOneTable {
 
     private Duration abandonLongTurn(int lists) {
         Statement statement = loser(lists);
-        assertThat(Stream.generate(statement::attempt).limit(2)).containsOnly(false);
+        assertThat(statement.attempt()).isFalse();
         assertThat(statement.load()).as("has a turn").isTrue();
         return abandonTurnBesideAnAppend();
     }
 
     /** Returns how long the append waited. */
     private Duration abandonTurnBesideAnAppend() {
-        Thread append = Thread.startVirtualThread(
-                () -> turns.pass(List.of(NAME), appender(), false).close());
-        await().atMost(Duration.ofMinutes(1)).until(() -> append.getState() == Thread.State.WAITING);
+        Thread append = heldAppend();
         long began = clock.nanoTime();
         while (clock.runningTimers() > 0) {
             clock.advance(Duration.ofMillis(10));
         }
         await().atMost(Duration.ofMinutes(1)).until(() -> !append.isAlive());
         return Duration.ofNanos(clock.nanoTime() - began);
+    }
+
+    private Thread heldAppend() {
+        Thread append = Thread.startVirtualThread(
+                () -> turns.pass(List.of(NAME), appender(), false).close());
+        await().atMost(Duration.ofMinutes(1)).until(() -> append.getState() == Thread.State.WAITING);
+        return append;
     }
 
     private static Writer appender() {

@@ -84,7 +84,7 @@ final class Claims {
                     new Loss(List.of(table), new Writer(client, null, false)),
                     note.atMillis(),
                     platform.nanoTime(),
-                    new Pace(note.need(), note.owed(), null),
+                    new Pace(note.need(), note.owed() ? Pace.Standing.PROVEN : Pace.Standing.UNPROVEN, null),
                     note.owed() ? 1 : 0,
                     false,
                     null);

@@ -82,6 +82,10 @@ final class Lines {
         Line(long nowNanos) {
             lastTurnNanos = nowNanos;
         }
+
+        long heldAppends() {
+            return heldCommits.stream().filter(it -> it.writer.movable()).count();
+        }
     }
 
     private static final class Turn {
@@ -158,7 +162,7 @@ final class Lines {
 
     /** Takes back what a lapsed turn cost the table, since its writer was only slow. */
     synchronized void forgive(TableIdentifier table, Pace.Grant turn) {
-        addDebt(new Account(table, turn.kind()), turn.length().negated());
+        addLapse(table, turn.kind(), turn.length().negated());
     }
 
     synchronized boolean canAfford(TableIdentifier table, TurnKind kind) {
@@ -176,8 +180,13 @@ final class Lines {
     synchronized void end(TableIdentifier table, Writer writer) {
         Line line = lines.get(table);
         if (line != null && line.current != null && line.current.wish.holder.covers(writer)) {
-            if (line.current.wish.kind != TurnKind.LONG) {
-                typicalTurnNanos += (platform.nanoTime() - line.current.startNanos - typicalTurnNanos) / 8;
+            TurnKind kind = line.current.wish.kind;
+            Duration took = Duration.ofNanos(platform.nanoTime() - line.current.startNanos);
+            if (!kind.isLong()) {
+                typicalTurnNanos += (took.toNanos() - typicalTurnNanos) / 8;
+            }
+            if (kind.costsWhenUsed(took, line.heldAppends())) {
+                addDebt(new Account(table, kind), took);
             }
             line.current.stopTimer();
             reopen(table, line);
@@ -211,8 +220,8 @@ final class Lines {
         turn.startNanos = platform.nanoTime();
         startTimer(turn, turn.wish.length, () -> {
             // Of the strict commits that waited only one could have landed, and it does so now.
-            if (usable && line.heldCommits.stream().anyMatch(it -> it.writer.movable())) {
-                addDebt(new Account(table, turn.wish.kind), turn.wish.length);
+            if (usable && line.heldAppends() > 0) {
+                addLapse(table, turn.wish.kind, turn.wish.length);
             }
             reopen(table, line);
         });
@@ -285,6 +294,10 @@ final class Lines {
 
     private Line lineOf(TableIdentifier table) {
         return lines.computeIfAbsent(table, _ -> new Line(platform.nanoTime()));
+    }
+
+    private void addLapse(TableIdentifier table, TurnKind kind, Duration stall) {
+        kind.debtors().forEach(debtor -> addDebt(new Account(table, debtor), stall));
     }
 
     private void addDebt(Account account, Duration stall) {

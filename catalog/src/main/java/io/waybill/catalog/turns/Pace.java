@@ -8,17 +8,25 @@ import org.jspecify.annotations.Nullable;
  * How long a loser has shown that it needs, and so how long its next turn is. A turn stalls the table's other writers,
  * so a writer that could not finish in one gets none.
  *
- * @param need how long its last attempt took, from its load to its commit
- * @param proven whether it has come back after a loss, which a writer whose change has become invalid does not. One that
- *     validates must also have {@linkplain Revalidations kept up} with its table.
+ * @param need how long its last attempt took, from its load to its commit, or its next will take if it is behind
  * @param lastTurn which may have had no length
  */
-record Pace(Duration need, boolean proven, @Nullable Grant lastTurn) {
-    static final Pace UNKNOWN = new Pace(Duration.ZERO, false, null);
+record Pace(Duration need, Standing standing, @Nullable Grant lastTurn) {
+    static final Pace UNKNOWN = new Pace(Duration.ZERO, Standing.UNPROVEN, null);
     static final Duration LONGEST = Duration.ofSeconds(5);
 
-    /** The most that is risked on a writer which may never come back, or is falling behind its table. */
+    /** The most that is risked on a writer which may never come back. */
     static final Duration LONGEST_SHORT = Duration.ofSeconds(1);
+
+    /** What its retries have shown. */
+    enum Standing {
+        /** Nothing, or that no turn would be long enough. A writer whose change has become invalid does not come back. */
+        UNPROVEN,
+        /** It comes back, but has {@linkplain Revalidations more to read} each time. */
+        BEHIND,
+        /** It comes back, and keeps up with its table. */
+        PROVEN
+    }
 
     record Grant(Writer holder, long atNanos, Duration length, TurnKind kind) {}
 
@@ -26,27 +34,32 @@ record Pace(Duration need, boolean proven, @Nullable Grant lastTurn) {
      * A commit as it arrives.
      *
      * @param sinceLoad the time since its client's last load, which may have been another thread's
-     * @param keepsUp whether it is a validating retry that took little longer than an earlier attempt
+     * @param losses null unless it is a validating retry
      */
-    record Arrival(Writer writer, boolean isTransaction, long atNanos, Duration sinceLoad, boolean keepsUp) {}
+    record Arrival(
+            Writer writer,
+            boolean isTransaction,
+            long atNanos,
+            Duration sinceLoad,
+            Revalidations.@Nullable Losses losses) {}
 
     /** What the writer needs and as much again for slow storage, or zero if it would be too late anyway. */
     Duration nextTurn(Duration shortest) {
-        Duration risked = proven ? LONGEST : LONGEST_SHORT;
+        Duration risked = standing == Standing.UNPROVEN ? LONGEST_SHORT : LONGEST;
         return need.compareTo(risked) > 0
                 ? Duration.ZERO
                 : Comparators.min(Comparators.max(shortest, need.multipliedBy(2)), risked);
     }
 
     TurnKind nextKind(Writer writer) {
-        if (writer.revalidates() && !proven) {
-            return TurnKind.UNPROVEN;
+        if (writer.revalidates() && standing != Standing.PROVEN) {
+            return standing == Standing.BEHIND ? TurnKind.BEHIND : TurnKind.UNPROVEN;
         }
         return need.compareTo(LONGEST_SHORT) > 0 ? TurnKind.LONG : TurnKind.SHORT;
     }
 
     Pace afterGrant(Writer holder, long nowNanos, Duration length, TurnKind kind) {
-        return new Pace(need, proven, new Grant(holder, nowNanos, length, kind));
+        return new Pace(need, standing, new Grant(holder, nowNanos, length, kind));
     }
 
     /**
@@ -55,10 +68,24 @@ record Pace(Duration need, boolean proven, @Nullable Grant lastTurn) {
      */
     Pace afterLoss(Arrival commit) {
         if (commit.writer.revalidates()) {
-            return new Pace(commit.sinceLoad, commit.keepsUp, null);
+            return commit.losses == null
+                    ? new Pace(commit.sinceLoad, Standing.UNPROVEN, null)
+                    : afterRetry(commit.sinceLoad, commit.losses);
         }
         Duration least = lastTurn != null && !lastTurn.holder.revalidates() ? lastTurn.length : Duration.ZERO;
-        return new Pace(Comparators.max(took(commit), least), proven || lastTurn != null, null);
+        boolean cameBack = standing != Standing.UNPROVEN || lastTurn != null;
+        return new Pace(Comparators.max(took(commit), least), cameBack ? Standing.PROVEN : Standing.UNPROVEN, null);
+    }
+
+    /** A quick retry's growth is mostly noise, and it gets a short turn anyway. */
+    private static Pace afterRetry(Duration took, Revalidations.Losses losses) {
+        if (losses.keepsUp(took)) {
+            return new Pace(took, Standing.PROVEN, null);
+        }
+        Duration next = losses.forecast(took);
+        return took.compareTo(LONGEST_SHORT) > 0 && next.compareTo(LONGEST) <= 0
+                ? new Pace(next, Standing.BEHIND, null)
+                : new Pace(took, Standing.UNPROVEN, null);
     }
 
     /**

@@ -43,6 +43,11 @@ final class Revalidations {
                     <= 0;
         }
 
+        /** The time of the attempt after a retry that fell behind. Each has as much more to read as the last took longer. */
+        Duration forecast(Duration retry) {
+            return retry.multipliedBy(retry.toMillis()).dividedBy(Math.max(1, longest.toMillis()));
+        }
+
         private Losses then(Losses next) {
             return new Losses(Comparators.max(longest, next.longest), true, next.retryNanos, false);
         }

@@ -168,7 +168,7 @@ public final class Turns {
         long now = platform.nanoTime();
         Duration took = Duration.ofNanos(
                 now - (losses == null ? firstLoad(tables, writer).orElse(now) : losses.retryNanos()));
-        return new Pace.Arrival(writer, tables.size() > 1, now, took, losses != null && losses.keepsUp(took));
+        return new Pace.Arrival(writer, tables.size() > 1, now, took, losses);
     }
 
     private Optional<Long> firstLoad(List<TableIdentifier> tables, Writer writer) {

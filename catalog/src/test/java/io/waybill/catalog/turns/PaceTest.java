@@ -40,11 +40,13 @@ class PaceTest {
     @ParameterizedTest
     @CsvSource({"10,false,150", "300,false,600", "900,false,1000", "1100,false,0", "1100,true,2200", "5100,true,0"})
     void aTurnIsTwiceTheNeedOrNoneIfThatCannotBeMet(long need, boolean proven, long turn) {
-        assertThat(new Pace(Duration.ofMillis(need), proven, null).nextTurn(TURN))
+        Pace.Standing standing = proven ? Pace.Standing.PROVEN : Pace.Standing.UNPROVEN;
+
+        assertThat(new Pace(Duration.ofMillis(need), standing, null).nextTurn(TURN))
                 .hasMillis(turn);
     }
 
     private static Pace.Arrival late(Writer writer, Duration sinceLoad) {
-        return new Pace.Arrival(writer, false, LATER.toNanos(), sinceLoad, false);
+        return new Pace.Arrival(writer, false, LATER.toNanos(), sinceLoad, null);
     }
 }
