@@ -20,11 +20,11 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.Transaction;
 import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A transaction that compacts what its first step added states that step's sequence number, even in a retry. If a rival takes
@@ -69,6 +69,16 @@ class SelfCompactionTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyRowOfAnOvertakenTransactionMeetsJustTheDeletesThatCameAfterIt(int seed) {
+        assertRowsMeetTheirDeletes(seed, false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void soDoOlderRowsThatItCompactsWithItsOwn(int seed) {
+        assertRowsMeetTheirDeletes(seed, true);
+    }
+
+    private void assertRowsMeetTheirDeletes(int seed, boolean withOlder) {
         SplittableRandom random = new SplittableRandom(seed);
         int format = random.nextInt(2, 4);
         Map<String, String> merging = Map.of("commit.manifest.min-count-to-merge", random.nextBoolean() ? "2" : "100");
@@ -77,6 +87,9 @@ class SelfCompactionTest {
         String label = random.nextBoolean() ? "flink.job-id" : "other";
         List<String> deletes = new ArrayList<>();
         SequencedMap<DataFile, Meets> live = new LinkedHashMap<>();
+        if (withOlder) {
+            live.put(older, new Meets(0, 0));
+        }
         for (int steps = random.nextInt(2, 6); steps > 0; steps--) {
             DataFile file = catalog.newFile(0);
             if (live.isEmpty() || random.nextBoolean()) {
@@ -112,8 +125,11 @@ class SelfCompactionTest {
         table.refresh();
         var tasks = ScannedFiles.tasks(table, "main");
         if (refusal != null) {
-            assertThat(refusal).hasMessageContaining("Commit it by itself");
-            assertThat(live.keySet()).noneMatch(file -> tasks.containsKey(file.location()));
+            // With older files, the library's own replay can fail before it sends anything.
+            if (!withOlder || !(refusal instanceof ValidationException)) {
+                assertThat(refusal).hasMessageContaining("Commit it by itself");
+            }
+            assertThat(live.keySet()).allMatch(file -> tasks.containsKey(file.location()) == file.equals(older));
             return;
         }
         live.forEach((file, meets) -> assertThat(tasks.get(file.location()).deletes())
@@ -127,9 +143,6 @@ class SelfCompactionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It is refused as if the rival had added equality deletes",
-            withExceptions = CommitFailedException.class)
     void aTransactionThatCompactsItsOwnUpsertWithOlderFilesLandsAfterAnAppend() {
         Transaction transaction = begin(2, false);
         upsertAndCompact(transaction, 2, rows, older);
@@ -180,12 +193,62 @@ class SelfCompactionTest {
     }
 
     @Test
+    void norDoTheyStopOneThatFollowsManySteps() {
+        begin(2, false);
+        deleteOlderRows(2, true);
+        Transaction transaction = table.newTransaction();
+        transaction.newFastAppend().appendFile(rows).commit();
+        Snapshot read = transaction.table().currentSnapshot();
+        transaction.newFastAppend().appendFile(catalog.newFile(0)).commit();
+        transaction
+                .newRewrite()
+                .validateFromSnapshot(read.snapshotId())
+                .dataSequenceNumber(read.sequenceNumber())
+                .deleteFile(older)
+                .addFile(compacted)
+                .commit();
+
+        assertLands(true, transaction, compacted, 0);
+    }
+
+    @Test
     void aRetriedTransactionsOverwriteBringsBackNoRowsThatARivalDeleted() {
         Transaction transaction = appendAndOverwrite();
         deleteOlderRows(2, false);
 
         assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("Commit it by itself");
         Lake.assertHolds(table, older);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
+    void itLandsIfItsFirstTrySawThoseDeletes(int format, boolean byEquality) {
+        assertLands(true, overwriteAfterADelete(format, byEquality), compacted, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a delete", "a delete on a branch that is published", "a lost list"})
+    void itIsRefusedIfItMayNotHaveSeenThemAll(String cause) {
+        begin(2, false);
+        deleteOlderRows(2, false);
+        table.newRowDelta()
+                .addDeletes(catalog.newDeletes(older, false, 2))
+                .toBranch("audit")
+                .commit();
+        Transaction transaction = appendAndOverwrite(table.newTransaction());
+        switch (cause) {
+            case "a delete" -> deleteOlderRows(2, false);
+            case "a lost list" -> {
+                Table steps = transaction.table();
+                catalog.io.deleteFile(
+                        steps.snapshot(steps.currentSnapshot().parentId()).manifestListLocation());
+                catalog.append("t");
+            }
+            default ->
+                table.manageSnapshots().fastForwardBranch("main", "audit").commit();
+        }
+
+        assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("Commit it by itself");
     }
 
     @Test
@@ -201,8 +264,17 @@ class SelfCompactionTest {
         assertLands(false, transaction, compacted, 0);
     }
 
+    private Transaction overwriteAfterADelete(int format, boolean byEquality) {
+        begin(format, false);
+        deleteOlderRows(format, byEquality);
+        return appendAndOverwrite(table.newTransaction());
+    }
+
     private Transaction appendAndOverwrite() {
-        Transaction transaction = begin(2, false);
+        return appendAndOverwrite(begin(2, false));
+    }
+
+    private Transaction appendAndOverwrite(Transaction transaction) {
         transaction.newFastAppend().appendFile(rows).commit();
         transaction
                 .newOverwrite()

@@ -172,7 +172,6 @@ class CopiedRowsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail("Its request does not say which deletes its first try saw")
     void aRetriedStockTransactionRewritesAFileWhoseDeletesItSaw() {
         delete(1);
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();

@@ -21,6 +21,11 @@ record ListName(String directory, String attempt, String commitUuid) {
         return name.matches() ? new ListName(location.substring(0, start), name.group(1), name.group(2)) : null;
     }
 
+    /** Where Iceberg's Java library put the list of the same commit's first attempt. */
+    String ofFirstAttempt(long snapshotId) {
+        return directory + "snap-" + snapshotId + "-1-" + commitUuid + ".avro";
+    }
+
     /** The location of each of the commit's manifests, up to its number. */
     String manifestPrefix() {
         return directory + commitUuid + "-m";

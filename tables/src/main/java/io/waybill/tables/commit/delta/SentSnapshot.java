@@ -42,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
@@ -61,6 +62,7 @@ public final class SentSnapshot {
     private final DeleteReach deleteReach;
     private final Once<AvroFile> listFile;
     private final Once<List<Manifest>> list;
+    private final Once<Map<String, String>> headerOfFirstTry;
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
     private @Nullable Object comparedWith;
@@ -110,6 +112,7 @@ public final class SentSnapshot {
         this.listFile = new Once<>(
                 () -> AvroFile.open(sent.manifestList(), manifests.warehouse().read(sent.manifestList())));
         this.list = new Once<>(() -> ManifestListReader.read(listFile.get()));
+        this.headerOfFirstTry = new Once<>(() -> FirstTry.headerOf(sent, manifests.warehouse()));
     }
 
     public SnapshotInfo sent() {
@@ -300,14 +303,28 @@ public final class SentSnapshot {
                 || numberForRewrite(read, table, parentInRequest) != null;
     }
 
-    private static @Nullable Long numberForRewrite(Delta read, Lineage table, @Nullable SentSnapshot parentInRequest) {
-        return parentInRequest == null ? null : RebaseRules.numberForRewrite(read, parentInRequest::deltasSoFar, table);
+    private @Nullable Long numberForRewrite(Delta read, Lineage table, @Nullable SentSnapshot parentInRequest) {
+        return parentInRequest == null
+                ? null
+                : RebaseRules.numberForRewrite(read, parentInRequest::deltasSoFar, () -> firstTry(table), table);
+    }
+
+    /** That of its transaction, if this is a retry. */
+    private Optional<FirstTry> firstTry(Lineage table) {
+        SentSnapshot first = this;
+        while (first.previous != null) {
+            first = first.previous;
+        }
+        return GuessedManifests.isRetry(sent) && GuessedManifests.isRetry(first.sent)
+                ? FirstTry.of(first.headerOfFirstTry.get(), first.sent, table)
+                : Optional.empty();
     }
 
     /** A first try needs no such check: it has had no rivals, or is checked against them as it is rebased. */
-    private void requireNoUnseenDeletes(Delta read, Definition table, @Nullable SentSnapshot parentInRequest) {
+    private void requireNoUnseenDeletes(Delta read, Draft draft, @Nullable SentSnapshot parentInRequest) {
         if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
-            RebaseRules.requireNoUnseenDeletes(table, read, parentInRequest::deltasSoFar, manifests);
+            RebaseRules.requireNoUnseenDeletes(
+                    draft.definition(), read, parentInRequest::deltasSoFar, () -> firstTry(draft.lineage()), manifests);
         }
     }
 
@@ -321,9 +338,11 @@ public final class SentSnapshot {
             var unseen = new UnseenDeletes(read, deltasSoFar().getLast().parentList(), draft.definition(), manifests);
             if (sender.skipsEqualityDeletes()) {
                 unseen.requireNoneByEquality();
-            } else if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
-                unseen.requireNone();
             } else {
+                if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
+                    unseen.requireNoneSince(
+                            firstTry(draft.lineage()).map(FirstTry::baseNumber).orElse(0L));
+                }
                 unseen.requireNoneAfterItsFiles(draft, branch);
             }
             sawDeletes = delta;
@@ -382,7 +401,7 @@ public final class SentSnapshot {
             Delta read = inspect(draft.lineage(), parentInRequest);
             read.check().guard(uploads, Map.of());
             requireReadable(read, table);
-            requireNoUnseenDeletes(read, table, parentInRequest);
+            requireNoUnseenDeletes(read, draft, parentInRequest);
             WrittenSchema.requireList(listFile.get());
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
@@ -466,7 +485,7 @@ public final class SentSnapshot {
         Map<String, Long> sizes = read.check().corrections();
         read.check().guard(uploads, sizes);
         requireReadable(read, draft.definition());
-        requireNoUnseenDeletes(read, draft.definition(), parentInRequest);
+        requireNoUnseenDeletes(read, draft, parentInRequest);
         Listed parent = rebased
                 ? RebaseRules.orConflict(
                         () -> requireNonNull(manifests.parents().get(table, parentId)))

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
+import io.waybill.tables.commit.delta.FirstTry;
 import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
@@ -13,6 +14,7 @@ import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Lineage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -185,7 +187,8 @@ public final class RebaseRules {
      * @return the number that its files must state instead, or null if theirs will do
      * @throws Refusal if no one number is known to be right
      */
-    public static @Nullable Long numberForRewrite(Delta delta, Supplier<List<Delta>> earlierSteps, Lineage table) {
+    public static @Nullable Long numberForRewrite(
+            Delta delta, Supplier<List<Delta>> earlierSteps, Supplier<Optional<FirstTry>> firstTry, Lineage table) {
         if (delta.removed().isEmpty()) {
             return null;
         }
@@ -203,10 +206,16 @@ public final class RebaseRules {
         boolean rowsFallBehind = false;
         boolean deletesFallBehind = false;
         Long ofAllReplaced = null;
+        long ofNewestReplaced = 0;
+        List<Long> numbers = new ArrayList<>();
         for (Delta step : earlierSteps.get()) {
             long number =
                     requireNonNull(table.landed(step.snapshot().id())).receipt().sequenceNumber();
+            numbers.add(number);
             for (FileEntry file : step.added()) {
+                if (replaced.contains(file.identity())) {
+                    ofNewestReplaced = Math.max(ofNewestReplaced, number);
+                }
                 addsRows |= file.isData();
                 deletesByEquality |= file.deletesByEquality();
                 boolean fallsBehind = replaced.contains(file.identity())
@@ -222,30 +231,46 @@ public final class RebaseRules {
         if (!(rowsFallBehind && deletesByEquality) && !(deletesFallBehind && addsRows)) {
             return null;
         }
-        // Files of one number that replace files of one number meet the same rows and deletes, if they take that
-        // number.
-        if (ofAllReplaced == null
-                || delta.added().stream()
-                                .map(FileEntry::dataSequenceNumber)
-                                .distinct()
-                                .count()
-                        > 1) {
-            throw Refusal.conflict(
-                    "Snapshot %d rewrites files of its own transaction under a sequence number that they no longer have. Commit it by itself"
-                            .formatted(delta.snapshot().id()));
+        if (delta.added().stream().map(FileEntry::dataSequenceNumber).distinct().count() == 1) {
+            // Files that replace files of one number meet the same rows and deletes, if they take that number.
+            if (ofAllReplaced != null) {
+                return ofAllReplaced;
+            }
+            Long stated = leastByIsData.get(true);
+            Long number = stated == null ? null : ofSameStep(stated, numbers.reversed(), firstTry.get());
+            if (number != null && number >= ofNewestReplaced) {
+                return number;
+            }
         }
-        return ofAllReplaced;
+        throw Refusal.conflict(
+                "Snapshot %d rewrites files of its own transaction under a sequence number that they no longer have. Commit it by itself"
+                        .formatted(delta.snapshot().id()));
+    }
+
+    /**
+     * The present number of the step that had a stated one. Rows that take it keep their place among the transaction's deletes.
+     * They would pass a rival's, but {@link #requireNoUnseenDeletes} has found none.
+     */
+    private static @Nullable Long ofSameStep(long stated, List<Long> numbers, Optional<FirstTry> firstTry) {
+        return firstTry.map(first -> stated - first.firstNumber())
+                .filter(step -> step >= 0 && step < numbers.size())
+                .map(step -> numbers.get(step.intValue()))
+                .orElse(null);
     }
 
     /**
      * For a retry of a compaction that follows other steps of its request. Its writer may have looked for rivals only since
-     * one of those steps, and so found none. The request does not say where its first try stood, but each step took one
-     * sequence number, so the number that it states bounds that. Any later deletes may be a rival's.
+     * one of those steps, and so found none. Any deletes since its {@link FirstTry} are a rival's. If that is not known,
+     * the number that it states bounds it, since each step took one.
      *
      * @param earlierSteps the latest first
      */
     public static void requireNoUnseenDeletes(
-            Definition table, Delta delta, Supplier<List<Delta>> earlierSteps, Manifests manifests) {
+            Definition table,
+            Delta delta,
+            Supplier<List<Delta>> earlierSteps,
+            Supplier<Optional<FirstTry>> firstTry,
+            Manifests manifests) {
         Optional<Long> stated = delta.added().stream()
                 .filter(FileEntry::isData)
                 .map(FileEntry::dataSequenceNumber)
@@ -255,7 +280,10 @@ public final class RebaseRules {
         if (steps.isEmpty()) {
             return;
         }
-        long seen = stated.orElseThrow() - steps.size();
+        long number = stated.orElseThrow();
+        long seen = firstTry.get()
+                .map(first -> Math.min(first.baseNumber(), number - 1))
+                .orElse(number - steps.size());
         List<Manifest> newer = steps.getLast().parentList().stream()
                 .filter(manifest -> !manifest.isData() && manifest.sequenceNumber() > seen)
                 .toList();

@@ -58,15 +58,17 @@ public final class UnseenDeletes {
     }
 
     /**
-     * For a retried transaction's later step. If it validates from an earlier step, it finds no rival at all, and nothing
-     * says where its first try stood.
+     * For a retried transaction's later step. If it validates from an earlier step, it finds no rival at all.
+     *
+     * @param seen the sequence number up to which its first try is known to have had the table's deletes
      */
-    public void requireNone() {
-        newestOf(_ -> true, oldestRemoved()).ifPresent(deletes -> {
-            throw Refusal.failedValidation(
-                    "Snapshot %d rewrites files in a retried transaction, and may have missed the deletes in %s. Commit it by itself"
-                            .formatted(delta.snapshot().id(), deletes.path()));
-        });
+    public void requireNoneSince(long seen) {
+        newestOf(file -> requireNonNullElse(file.fileSequenceNumber(), Long.MAX_VALUE) > seen, oldestRemoved())
+                .ifPresent(deletes -> {
+                    throw Refusal.failedValidation(
+                            "Snapshot %d rewrites files in a retried transaction, and may have missed the deletes in %s. Commit it by itself"
+                                    .formatted(delta.snapshot().id(), deletes.path()));
+                });
     }
 
     /**
