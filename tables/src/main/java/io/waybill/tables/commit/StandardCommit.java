@@ -10,6 +10,7 @@ import io.waybill.tables.commit.compat.HiddenHistory;
 import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.compat.SparedSnapshot;
 import io.waybill.tables.commit.compat.StalePlans;
+import io.waybill.tables.commit.compat.StockUpserts;
 import io.waybill.tables.commit.definition.ChosenIds;
 import io.waybill.tables.commit.definition.DefinitionsInUse;
 import io.waybill.tables.commit.definition.UpdateLimits;
@@ -280,6 +281,7 @@ public final class StandardCommit implements Change {
         Set<Long> movedTo = inUse.movedTo(draft.refs());
         List<MetadataUpdate> safe = sparing.safeUpdates(draft);
         cleanUp.admit(draft, sparing);
+        StockUpserts.requireHistoryKept(draft, safe, expiry);
         Updates applier = new Updates(draft, safe, warehouse);
         hidden.requireInformedCleanUp(draft, expiry);
         Territory territory = own == null ? null : own.get();
@@ -304,6 +306,7 @@ public final class StandardCommit implements Change {
                 }
                 requireInformedCopy(snapshot, draft);
                 placement.add(snapshot, applier.formatVersion());
+                StockUpserts.note(draft, sender, snapshot.sent());
                 if (territory != null) {
                     // Again, since storage may have changed, and the next snapshot takes its directories for the
                     // table's.
