@@ -1,11 +1,14 @@
 package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatRuntimeException;
 
+import io.waybill.protocol.Placeholders;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.apache.iceberg.TableMetadataParser;
@@ -51,12 +54,16 @@ class MetadataTimesTest {
                 catalog.load("t");
             }
         }
-        assertThat(catalog.load("t").previousFiles()).isEmpty();
+        catalog.table("t", "owner")
+                .updateProperties()
+                .set("waybill.history.window", "100")
+                .commit();
+        assertThat(catalog.load("t").previousFiles()).hasSize(1);
         catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
         catalog.advance(Duration.ofHours(26));
         catalog.owner.sweep(_ -> true);
 
-        assertThat(catalog.metadataFiles()).isZero();
+        assertThat(catalog.files).noneMatch(file -> file.contains(".metadata.json"));
     }
 
     /** DuckDB reads the log's last file from before its transaction began. Finding none is an error, not an old table. */
@@ -79,11 +86,14 @@ class MetadataTimesTest {
                         .reduce((_, later) -> later)
                         .orElse(null);
                 if (entry != null && table.lastUpdatedMillis() > then.getKey()) {
-                    found++;
-                    assertThat(TableMetadataParser.read(catalog.io, entry.file())
-                                    .currentSnapshot()
-                                    .snapshotId())
-                            .isEqualTo(then.getValue());
+                    Snapshot shown =
+                            TableMetadataParser.read(catalog.io, entry.file()).currentSnapshot();
+                    if (shown.snapshotId() == Placeholders.MARKER) {
+                        assertThatRuntimeException().isThrownBy(() -> shown.allManifests(catalog.io));
+                    } else {
+                        found++;
+                        assertThat(shown.snapshotId()).isEqualTo(then.getValue());
+                    }
                 }
             }
         }

@@ -13,7 +13,6 @@ import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StatisticsFile;
 import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Files of which the catalog loses track, at no cost in rows. */
 class UntrackedFilesTest extends OnOneTable {
@@ -38,9 +37,6 @@ class UntrackedFilesTest extends OnOneTable {
 
     /** Spark's rewrite_table_path looks for the start of an incremental copy there. */
     @Test
-    @ExpectedToFail(
-            value = "By default the log starts again after a version without a file",
-            withExceptions = AssertionError.class)
     void theMetadataLogKeepsTheVersionOfTheLastCopy() {
         String copied = catalog.load(NAME.name()).metadataFileLocation();
 

@@ -15,8 +15,9 @@ import java.util.regex.Pattern;
 /** The files that one commit is writing. They are awaited before it is proposed, and deleted if it never lands. */
 public final class Uploads {
     /** The names of the catalog's manifests, lists and metadata files, which have a random part. */
-    private static final Pattern WRITTEN_ONCE = Pattern.compile(
-            "wb-[a-z]+-\\p{XDigit}{24}(-\\d+)?\\.avro|\\d+-[\\p{XDigit}-]{36}(\\.gz)?\\.metadata\\.json");
+    private static final Pattern WRITTEN_ONCE =
+            Pattern.compile("wb-[a-z]+-\\p{XDigit}{24}(-\\d+)?\\.avro|\\d+-[\\p{XDigit}-]{36}(\\.gz)?\\.metadata\\.json"
+                    + "|gap-[\\p{XDigit}-]{36}\\.metadata\\.json\\.gz");
 
     private final Warehouse warehouse;
     private final Map<String, CompletableFuture<Void>> writes = Collections.synchronizedMap(new LinkedHashMap<>());

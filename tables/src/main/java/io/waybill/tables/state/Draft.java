@@ -552,19 +552,8 @@ public final class Draft {
             passedOver.stream().filter(lineage::retains).forEach(this::logMain);
             logMain(main);
         }
-        if (base.file() != null) {
-            logMetadataFile(base.file(), base.updatedAtMillis());
-            trimMetadataLog(Math.max(
-                    1,
-                    definition()
-                            .longProperty(
-                                    TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
-                                    TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT)));
-        } else if (changed && !isNew()) {
-            // The version before will never have a file. A reader who looked it up by time would get an older table.
-            list(ListKind.METADATA_LOG).stream()
-                    .forEach(entry -> MetadataFiles.rememberUnlogged(rows, tableId, entry.field("metadata-file")));
-            trimMetadataLog(0);
+        if (!isNew()) {
+            logBase(changed, uploads);
         }
         long gappedAt = lists.gapped() ? version : base.gappedAt();
         boolean wantsFile = withFile || MetadataFiles.areWantedForEveryVersion(definition());
@@ -651,6 +640,29 @@ public final class Draft {
 
     private static byte[] loggedAgainKey(long tableId, long snapshotId) {
         return RowKind.LOGGED_AGAIN.of(tableId).fixed(snapshotId).pack();
+    }
+
+    private void logBase(boolean changed, Uploads uploads) {
+        boolean leavesGap = base.file() == null && changed;
+        // Files on both sides of a gap must show all of its snapshots between them, which a window's may not.
+        boolean startsAgain = hasWindow()
+                ? leavesGap || (base.window() == null && LogGaps.areIn(this))
+                : leavesGap && LogGaps.hideAnyOf(expired, this);
+        if (startsAgain) {
+            list(ListKind.METADATA_LOG).stream().forEach(entry -> MetadataFiles.rememberUnlogged(rows, tableId, entry));
+            trimMetadataLog(0);
+        }
+        if (base.file() != null) {
+            logMetadataFile(base.file(), base.updatedAtMillis());
+        } else if (leavesGap) {
+            LogGaps.mark(this, uploads);
+        }
+        trimMetadataLog(Math.max(
+                1,
+                definition()
+                        .longProperty(
+                                TableProperties.METADATA_PREVIOUS_VERSIONS_MAX,
+                                TableProperties.METADATA_PREVIOUS_VERSIONS_MAX_DEFAULT)));
     }
 
     private void trimMetadataLog(long keep) {

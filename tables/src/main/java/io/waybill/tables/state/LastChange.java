@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import io.waybill.ledger.Rows;
 import java.util.List;
@@ -28,12 +29,15 @@ public record LastChange(long atMillis, long digest) {
                         head.lastSequenceNumber()));
     }
 
-    /** Whether a file shows another table, and is older or has a metadata log that passes this time without an entry for it. */
+    /** Whether a file shows another table, and is older or has a metadata log that passes this time without an entry or a gap for it. */
     public boolean isMissingFrom(TableMetadata file) {
         List<Long> logged = file.previousFiles().stream()
                 .map(MetadataLogEntry::timestampMillis)
                 .toList();
-        boolean isFork = !logged.contains(atMillis) && logged.stream().anyMatch(millis -> millis < atMillis);
+        boolean isFork = !logged.contains(atMillis)
+                && Streams.findLast(file.previousFiles().stream().filter(it -> it.timestampMillis() < atMillis))
+                        .filter(it -> !LogGaps.isMark(it.file()))
+                        .isPresent();
         return (file.lastUpdatedMillis() <= atMillis || isFork)
                 && digestOf(file, file.refs(), file.lastSequenceNumber()) != digest;
     }

@@ -33,8 +33,8 @@ public final class MetadataFiles {
 
     /**
      * Keeps the metadata log free of gaps, so that DuckDB finds the version at which its transaction began. It is off by
-     * default, since each append then writes all of the table's history. Turn it on where DuckDB, or Spark's {@code
-     * rewrite_table_path}, reads beside the append endpoint. See journal/bugs/KW6-metadata-log-starts-again.md.
+     * default, since each append then writes all of the table's history. Turn it on where DuckDB reads beside the
+     * append endpoint. See journal/bugs/KW6-metadata-log-starts-again.md.
      */
     private static final String FULL_LOG = "waybill.full-metadata-log.enabled";
 
@@ -136,12 +136,12 @@ public final class MetadataFiles {
                 && numberOf(file) >= Math.max(head.version(), last == null ? 0 : numberOf(last));
     }
 
-    static void rememberUnlogged(Overlay rows, long tableId, String file) {
+    static void rememberUnlogged(Overlay rows, long tableId, Entry logged) {
+        String file = logged.field("metadata-file");
+        // A gap's mark takes the number of its first version, which has no file.
+        long number = LogGaps.isMark(file) ? Entry.versionOf(logged.ordinal()) - 1 : numberOf(file);
         rows.put(
-                RowKind.UNLOGGED
-                        .of(tableId)
-                        .number(numberOf(file) % MAX_UNLOGGED)
-                        .pack(),
+                RowKind.UNLOGGED.of(tableId).number(number % MAX_UNLOGGED).pack(),
                 new Packer().text(file).pack());
     }
 
