@@ -6,5 +6,16 @@
 - **Fix:** each such step validates from the head that it builds on. That is set again at each refresh and after each step, since the first base may have expired by a retry.
 - **Cost:** none.
 - **Test:** `UpsertsAfterExpiryTest`: `anUpsertInATransactionLandsAfterAnExpiry` and `aTransactionsUpsertsLandThoughTheirBaseExpiresMeanwhile`.
-- **Open for stock sinks** (`aStockClientsUpsertLandsAfterAnExpiry`). `MergingSnapshotProducer.validationHistory` throws before any request unless the oldest ancestor that it sees has no parent.
-  A catalog can only show such an ancestor, real or made up. But the same check guards a MERGE or an overwrite that read an empty table, which would then pass over expired rivals. That trades a loud failure for wrong rows.
+
+## Stock sinks
+
+- **Fixed for a sink that is running.** `StockUpserts` notes each upsert by Iceberg up to 1.12 on format 3, and for a day refuses an expiry that would cut its history. Iceberg's source dropped the search after 1.12, in its pull request 18626.
+- **Cost:** one note for each such upsert. That table's expiry jobs get 400, and its history grows until the sink has another client. A failed expiry can be run again, and a stranded checkpoint cannot.
+- **Test:** `StockUpsertsTest`, whose `aSinkOutlivesAnEnginesExpiry` failed before. It uses Iceberg's library, and does not run Flink.
+- **Open** for a sink that starts after an expiry, or rests for over a day (`aStockClientsUpsertLandsAfterAnExpiry`). `MergingSnapshotProducer.validationHistory` throws before any request unless the oldest ancestor that it sees has no parent.
+  So the catalog could only show such an ancestor. Neither way was built:
+
+| Ancestor | Harm |
+| --- | --- |
+| The oldest snapshot, without its parent | A MERGE that read an empty table, or a rewrite without a starting snapshot, passes over expired rivals |
+| A made-up one, whose manifests fail every other validation | Streams from the beginning, expiries and orphan-file clean-ups read it too |

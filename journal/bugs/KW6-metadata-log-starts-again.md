@@ -20,6 +20,7 @@
 | Has an entry without a file for a gap | Name a missing file, which `rewrite_table_path` opens |
 | Has a file for every version | Make each append write all of history, which is what the append endpoint exists to avoid. On a hot table the log's 100 entries would then span a second or two, and stock PyIceberg would still delete files that are seconds old |
 
+[A gap now has an entry](BR78-incremental-copy-loses-its-start.md) whose file exists and cannot be scanned, which this page had missed. That keeps the earlier files in the log, and DuckDB still fails for a time in the gap.
 A file cannot be written on demand, since DuckDB reads it from storage.
 
 - **Tests:** `MetadataLogTest`, and `test_a_commit_deletes_no_metadata_file_that_the_table_keeps` with stock PyIceberg.

@@ -224,6 +224,7 @@ class RetentionTest extends OnOneTable {
 
     @Test
     void aWindowReopensATableThatHasOutgrownItsFileAndKeepsItsHistory() {
+        askForAllHistory();
 
         outgrowTheFile();
         Reply refused = get(Operation.LOAD_TABLE, Map.of());
@@ -257,6 +258,7 @@ class RetentionTest extends OnOneTable {
 
     @Test
     void aHistoryThatOutgrowsItsFileIsRefusedWithARemedyThatWorks() {
+        askForAllHistory();
         Prepared stock = outgrowTheFile();
         long head = append(1).getFirst();
 
@@ -274,6 +276,14 @@ class RetentionTest extends OnOneTable {
         assertThat(TestCatalog.metadata(remedy).snapshots())
                 .extracting(Snapshot::snapshotId)
                 .containsExactly(head);
+    }
+
+    /** Then a refusal is the right answer, whatever the defaults are. */
+    private void askForAllHistory() {
+        table.updateProperties()
+                .set("waybill.history.window", "0")
+                .set("waybill.expire.enabled", "false")
+                .commit();
     }
 
     /**
