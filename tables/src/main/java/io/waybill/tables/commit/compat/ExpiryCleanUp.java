@@ -85,6 +85,9 @@ public final class ExpiryCleanUp {
 
     /** @param draft before any update is applied */
     public void admit(Draft draft, SparedSnapshot sparing) {
+        if (draft.isNew()) {
+            return;
+        }
         Outlook outlook = outlook(draft);
         if (outlook.overtakenToItsHarm && !sparing.showsGap()) {
             // The library then plans again without those snapshots, or throws and deletes nothing.
