@@ -8,4 +8,4 @@
 - **The log still starts again** if a snapshot expires that no file had, or the table has a window. Spark learns of expired snapshots from the logged files, and would leave such a one's data out of the copy.
 - **Not chosen:** keeping only the files that a reader was shown, which gives DuckDB an older table.
 - **Cost:** one small write for each gap, so at most one for each metadata file. It was not timed. Such a table's log now holds up to 100 entries, like any other's.
-- **Tests:** `UntrackedFilesTest.theMetadataLogKeepsTheVersionOfTheLastCopy`, `MetadataLogTest` and `MetadataTimesTest`.
+- **Tests:** `UntrackedFilesTest.theMetadataLogKeepsTheVersionOfTheLastCopy`, `MetadataLogTest` and `MetadataTimesTest`. Spark's second copy had every row after 6 appends and after 138, in one run each.
