@@ -2,10 +2,12 @@
 
 - **Found by** models, before 60f72f1d.
 - **Showed:** a table's first old expiry ran in a transaction, or removed only refs while another overlapped it. With one ref, the library deleted live files behind a gap.
-- **Cause:** only an expiry's commit set the tag, and a transaction deletes before it commits.
-- **Fix:** loads and commits' replies show such a library the tag wherever one ref is unsafe: with a gap, a snapshot off main, another ref, no main, or format 3 (`HeadTag.shownIn`).
+- **Cause:** only an expiry's commit set the tag, and a transaction chooses its files before it commits.
+- **Fix:** loads and commits' replies show such a library the tag (`HeadTag.shownIn`).
   Nothing is stored, so a register cannot forget it. Its assertion of that tag is passed over. Its removal of any ref but main and the tag now sets the tag.
-- **Not taken:** showing it on every table. With two refs, the retry of a transaction that expires throws at the lists that its first try deleted, as with [the anchor](../the-anchor.md).
-- **Cost:** that failure, in the tables that need the tag. Main stays whole there. A table without refs keeps its newest snapshot from such a library's expiry.
+- **Wrong guess:** that a second ref would fail a transaction's retry, as [the anchor](../the-anchor.md) did, so at first an unbroken history went without the tag.
+  On a real node the retry landed: before 1.10, a transaction deletes only after its commit. Now every table shows it, which also saves a file that was added again.
+- **Cost:** such a library sees a tag that nobody set, and always takes its slower clean-up. A table without refs keeps its newest snapshot from that library's expiry.
 - **Left,** by reading: a replay that is served from an older version's file lacks the tag. The table has moved on by then, so a refresh brings it.
 - **Test:** `HeadTagTest`, whose four expected failures pass. Three of them now load the table as the old library, since no other is shown the tag.
+  On a real node with Iceberg 1.9.2, five of seven transactions lost a live file before, and none after: behind a gap, with a rival, with an expiry of specs, and with a file added again.

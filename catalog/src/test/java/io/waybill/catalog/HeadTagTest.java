@@ -157,12 +157,10 @@ class HeadTagTest extends OnOneTable {
         assertThat(refsAfterExpiryInATransaction()).hasSize(2);
     }
 
+    /** With one ref, it would delete a file that an expired snapshot removed and a later one added again. */
     @Test
-    void anUnbrokenHistoryIsShownWithoutTheTag() {
-        expire("1.10.0");
-        append();
-
-        assertThat(loadAsOld().refs()).containsOnlyKeys(SnapshotRef.MAIN_BRANCH);
+    void anUnbrokenHistoryIsShownWithTheTagToo() {
+        assertThat(loadAsOld().refs()).containsOnlyKeys(SnapshotRef.MAIN_BRANCH, TAG);
     }
 
     /** The library ignores a load of the version that a commit's reply has given it. */

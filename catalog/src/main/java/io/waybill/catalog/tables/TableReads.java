@@ -119,9 +119,7 @@ public final class TableReads {
 
     /** No library that needs the {@link HeadTag} sends ETags, so those need not tell the two apart. */
     private TableState shownTo(Request request, TableState table) {
-        return request.sender().cleansUpByRefs()
-                ? HeadTag.shownIn(table, new Lineage(table.id(), new Overlay(ledger.rows(), List.of())))
-                : table;
+        return request.sender().cleansUpByRefs() ? HeadTag.shownIn(table) : table;
     }
 
     /** Tells one definition of one table from all others. An append changes it only by a file in a new directory. */

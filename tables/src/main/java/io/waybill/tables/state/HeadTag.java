@@ -33,13 +33,12 @@ public final class HeadTag {
     }
 
     /**
-     * The table as such a library is to see it. In a transaction it deletes files after nothing but a load, so it is shown the
-     * tag before any commit has set it. An unbroken history goes without: one ref does no harm there, and with two the
-     * transaction would fail at its first conflict.
+     * The table as such a library is to see it. In a transaction it chooses the files to delete after nothing but a load, so
+     * it is shown the tag before any commit has set it.
      */
-    public static TableState shownIn(TableState table, Lineage lineage) {
+    public static TableState shownIn(TableState table) {
         HistoryList history = table.list(ListKind.SNAPSHOTS);
-        if (table.refs().containsKey(NAME) || history.size() == 0 || isSafeWithOneRef(table, lineage)) {
+        if (table.refs().containsKey(NAME) || history.size() == 0) {
             return table;
         }
         Long head = headToFollow(table.refs());
@@ -63,26 +62,6 @@ public final class HeadTag {
                 head != null
                         ? table.excerpt()
                         : new AtomicReference<>(table.excerpt().get()));
-    }
-
-    /** Whether main is the only ref, its chain of parents has every snapshot, and there can be no Puffin file of vectors. */
-    private static boolean isSafeWithOneRef(TableState table, Lineage lineage) {
-        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
-        if (main == null || table.refs().size() > 1 || table.definition().formatVersion() >= 3) {
-            return false;
-        }
-        HistoryList history = table.list(ListKind.SNAPSHOTS);
-        Lineage.Landed last = lineage.landed(main.snapshotId());
-        Lineage.Landed first = history.streamFrom(0)
-                .findFirst()
-                .map(it -> lineage.landed(it.snapshotId()))
-                .orElse(null);
-        return history.size() == 1
-                || (first != null
-                        && last != null
-                        && last.serial() == table.head().snapshotsAdded()
-                        && last.runStart() <= first.serial()
-                        && last.serial() - first.serial() + 1 == history.size());
     }
 
     private static SnapshotRef on(long snapshotId) {
