@@ -70,6 +70,24 @@ class DepartedTablesTest {
         assertThat(catalog.files).contains(copied.currentSnapshot().manifestListLocation());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aDroppedCopyKeepsItsListUnlessItWasPurged(boolean purge) {
+        catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
+        catalog.append("t");
+        TableMetadata copied = catalog.load("t");
+        register(copied.metadataFileLocation());
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "copy", Map.of("purgeRequested", "" + purge));
+        sweepAfter(26, 1);
+
+        catalog.append("t");
+        sweepAfter(1, 26);
+
+        assertThat(catalog.load("t").snapshots()).hasSize(1);
+        assertThat(catalog.io.fileExists(copied.currentSnapshot().manifestListLocation()))
+                .isEqualTo(!purge);
+    }
+
     @Test
     void aCopyThatLeftKeepsAManifestThatWaitsForALaterSnapshotToExpire() throws IOException {
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));

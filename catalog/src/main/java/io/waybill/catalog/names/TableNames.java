@@ -7,6 +7,7 @@ import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.owner.Changed;
 import io.waybill.ledger.Ledger;
+import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.cleanup.TableSearch;
@@ -57,6 +58,13 @@ public final class TableNames {
         long tableId = require(transaction, name, caller);
         new Dropped(name, tableId, nowMillis, purge).record(transaction);
         String uuid = Uuids.of(transaction, tableId);
+        // A plain drop is how Trino unregisters, and the table that stays would delete the files which the two share.
+        Rows rows = transaction.uncheckedRows();
+        if (!purge
+                && uuid != null
+                && Uuids.tables(rows, uuid).stream().anyMatch(id -> id != tableId && !Dropped.isDropped(rows, id))) {
+            Dropped.recordDeparture(transaction, tableId);
+        }
         new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.announce(Event.of(Event.Kind.DROP_TABLE, name, uuid));
         return Outcome.done();
