@@ -53,7 +53,7 @@ class StorageOutageTest {
                 throw new IllegalStateException("The bucket is read-only");
             };
 
-            cluster.block(followers.getFirst(), followers.getLast());
+            cluster.block(followers.getFirst(), cluster.leader()); // which would ask the third voter for it
             cluster.start(followers.getFirst());
             await().untilTrue(askedForTerms);
             cluster.heal();
