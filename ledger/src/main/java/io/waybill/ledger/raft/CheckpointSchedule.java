@@ -32,6 +32,7 @@ final class CheckpointSchedule {
     private List<Member> members = List.of();
     private long takenAtBytes;
     private long takenAt;
+    private volatile boolean taking;
 
     CheckpointSchedule(
             RaftConfig config, Engine engine, Network network, LongSupplier appliedBytes, Archiver archiver) {
@@ -48,7 +49,9 @@ final class CheckpointSchedule {
         noteNewMembers();
         long bytes = appliedBytes.getAsLong() - takenAtBytes;
         long age = config.clock().nanoTime() - takenAt;
-        if (bytes < config.checkpointBytes() && age < INTERVAL.toNanos()) {
+        // One that is under way would end after the checks below, and the next would then drop more log than they
+        // allowed.
+        if (taking || (bytes < config.checkpointBytes() && age < INTERVAL.toNanos())) {
             return;
         }
         boolean mayHold = age < LONGEST_HOLD.toNanos()
@@ -56,7 +59,8 @@ final class CheckpointSchedule {
         if (!mayHold || !isAnyoneLagging()) {
             takenAtBytes += bytes;
             takenAt += age;
-            engine.node().snapshot(_ -> {});
+            taking = true;
+            engine.node().snapshot(_ -> taking = false);
         }
     }
 
