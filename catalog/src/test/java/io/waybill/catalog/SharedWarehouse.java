@@ -2,8 +2,10 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.MachineClock;
 import io.waybill.ledger.raft.MarkStore;
@@ -17,6 +19,7 @@ import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
@@ -280,8 +283,22 @@ final class SharedWarehouse implements AutoCloseable {
 
         /** Has the client talk to this cluster. */
         TestCatalog serve() {
-            client.owner = client.newNode(ledger);
+            client.owner = client.newNode(outwaitingStandstills(ledger));
             return client;
+        }
+
+        /** A busy machine can hold the log up for 10 s. Changes then rightly get 503, which this client does not resend. */
+        private static Ledger outwaitingStandstills(Ledger real) {
+            return Reflection.newProxy(Ledger.class, (_, method, arguments) -> {
+                if (method.getName().equals("standstillMillis")) {
+                    return await().pollDelay(Duration.ZERO).until(real::standstillMillis, millis -> millis == 0);
+                }
+                try {
+                    return method.invoke(real, arguments);
+                } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                }
+            });
         }
 
         /** Returns once the ledger's time has followed every skip, and the archive has that. */
