@@ -12,3 +12,5 @@ a key that was decided meanwhile loses that much of its day. Retries then get 42
 **Suggested fix, not tried.** Keep each key's record for a day of the cluster's running time as well, and let an operator take a jump back. Clocks that are all ahead may have no automatic fix.
 
 **Test.** `WrongClocksTest.clocksThatAreAllAheadAlongWithStoragesMoveNothingForGood` and `clocksThatAreAllAheadMoveNothingForGoodThoughStorageHasNone`, and `LedgerClockTest.clocksThatAreAllBehindAreKnownToLag`.
+
+[Each case has a twin](L6-storage-shares-a-wrong-clock.md#why-the-four-open-cases-have-no-fix) with the same readings, in which the other answer is right.
