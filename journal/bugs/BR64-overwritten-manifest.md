@@ -8,7 +8,7 @@
 
 **Cause.** The catalog checks a manifest once, at its commit. The storage access that it gives for `write` allows overwrites.
 
-**Why it stays.** Readers take a manifest from storage by its path, and Iceberg keeps no hash or version of it. So the path must be one that its writer cannot write twice. These were weighed, and none was built.
+**Why it stays.** Readers take a manifest from storage by its path, and Iceberg keeps no hash or version of it. So the path must be one that its writer cannot write twice. These were weighed.
 
 | Option | Against it |
 | --- | --- |
@@ -16,7 +16,11 @@
 | The same for managed tables, where nobody may delete | `write` may set `waybill.managed=false` first |
 | Refuse to sign a committed manifest's path | A signature from before the commit is good for 15 minutes, and vended keys need none |
 | A policy that demands `If-None-Match` of vended keys | Clients that hold keys would have to send it themselves, and deletion defeats it too |
-| Serve copies, in a directory that writers only read | This would close it. Every commit would copy its manifests, and engines' expiry could not delete the copies, so every table would need the collector |
+| Serve copies, in a directory that writers only read | This would close it. Every commit would copy its manifests |
+
+**An unfinished attempt.** The last option needs no collector: delegated access can deny only *writes* to the names `wb-m-*.avro` and `wb-snap-*.avro`, and still allow deletion.
+That was built, with each standard commit landing on copies of its checked list and manifests. It had not passed its tests, and was left out.
+It would not cover manifests from before it or from a register, nor those that `OrphanedSnapshot` takes for its base's.
 
 A reader with delegated access cannot open the foreign files, since its own access covers only the table's directories.
 

@@ -9,6 +9,6 @@
 - **Rejected:** one mode for the whole cluster, since one node with the wrong setting would stop all others. A fence for each key, since conditions see only rows, which never lapse.
 - **Cost:** one more condition and two row reads for a principal's change with a key. Under `auth.off`, a second log entry and a look-up for each principal. Up to 65,536 rows of a new kind. While nodes differ, a principal gets 419 if another key moves its fence. Not measured.
 - **A wrong suspicion:** that the search misses a provider's principal whom no grant names. `KeySearch.remember` records each before its change (`OpenAccessTest.theKeyOfAProvidersPrincipalThatNoGrantNamesLandsOnce`).
-- **Left:** a node of 60f72f1d neither opens keys nor heeds fences, so finish an upgrade before such a switch (`MixedAuthenticationUpgradeTest`, expected to fail).
+- **Left:** a node of 60f72f1d neither opens keys nor heeds fences, so finish an upgrade before such a switch. No test shows that yet.
   A new open node could occupy the key for every principal. That takes a log entry for each, and does nothing where the old node is the open one, so it was not built.
 - **Test:** `OpenAccessTest.aKeyThatIsUnderWayAtAnOpenAndASecuredNodeLandsOnce`.
