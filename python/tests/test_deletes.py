@@ -29,6 +29,7 @@ COMPARISONS = [
 
 Row = dict[str, Any]
 Truth = Callable[[Row], bool | None]
+Drawn = tuple[e.BooleanExpression, Truth]
 
 
 def ids(table: Table) -> list[int]:
@@ -115,7 +116,7 @@ def test_drawn_filters_delete_what_sql_would(cluster: Cluster, name: str, metric
     catalog = WaybillCatalog("ours", uri=cluster.uris[0])
     for number in range(30):
         table = catalog.create_table(f"{name}{number}", SCHEMA, properties={"write.metadata.metrics.default": metrics})
-        condition, truth = drawn_filter(draw, 3)
+        condition, truth = drawn_filter(draw, 3, drawn_predicate)
         # PyIceberg's scans throw if they have to order a null partition.
         if "Than" not in repr(condition) and draw.random() < 0.5:
             table.update_spec().add_identity("weight").commit()
@@ -130,20 +131,20 @@ def test_drawn_filters_delete_what_sql_would(cluster: Cluster, name: str, metric
         assert ids(table) == [row["id"] for row in rows if not truth(row)], f"{condition} over {rows}"
 
 
-def drawn_filter(draw: random.Random, depth: int) -> tuple[e.BooleanExpression, Truth]:
+def drawn_filter(draw: random.Random, depth: int, leaf: Callable[[random.Random], Drawn]) -> Drawn:
     """A filter, and its value for a row, which is None where SQL's is unknown."""
     kind = draw.choice(["leaf", "not", "and", "or"]) if depth else "leaf"
     if kind == "leaf":
-        return drawn_predicate(draw)
-    left, first = drawn_filter(draw, depth - 1)
+        return leaf(draw)
+    left, first = drawn_filter(draw, depth - 1, leaf)
     if kind == "not":
         return e.Not(left), lambda row: None if first(row) is None else not first(row)
-    right, second = drawn_filter(draw, depth - 1)
+    right, second = drawn_filter(draw, depth - 1, leaf)
     join, pick = (e.And, min) if kind == "and" else (e.Or, max)
     return join(left, right), lambda row: pick(first(row), second(row), key=[False, None, True].index)
 
 
-def drawn_predicate(draw: random.Random) -> tuple[e.BooleanExpression, Truth]:
+def drawn_predicate(draw: random.Random) -> Drawn:
     column, value = draw.choice(["weight", "price"]), draw.randint(1, 3)
     if draw.random() < 0.2:
         return e.IsNull(column), lambda row: row[column] is None

@@ -139,24 +139,15 @@ def test_sound_bounds_of_several_row_groups_stay(cluster: Cluster, name: str) ->
     assert not table.scan("note = 'lost'").plan_files()
 
 
-def upsert_fills_a_column_that_was_added_again(catalog: Catalog, name: str) -> bool:
-    table = catalog.create_table(name, weights(5.0).schema)
+def test_an_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, weights(5.0).schema)
     table.append(weights(5.0))
     table.update_schema().delete_column("kg").commit()
     table.update_schema().add_column("kg", DoubleType()).commit()
 
     table.upsert(weights(5.0), ["id"])
 
-    return bool(table.scan().to_arrow()["kg"].to_pylist() == [5.0])
-
-
-def test_an_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
-    assert upsert_fills_a_column_that_was_added_again(ours(*cluster.uris), name)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Stock PyIceberg reads by the head snapshot's schema")
-def test_a_stock_upsert_compares_with_the_current_columns(cluster: Cluster, name: str) -> None:
-    assert upsert_fills_a_column_that_was_added_again(load_catalog("plain", uri=cluster.uris[0]), name)
+    assert table.scan().to_arrow()["kg"].to_pylist() == [5.0]
 
 
 @pytest.mark.parametrize("write", WRITES.values(), ids=WRITES)

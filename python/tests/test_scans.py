@@ -32,6 +32,15 @@ def test_an_old_snapshot_is_filtered_by_its_own_columns(cluster: Cluster, name: 
     assert table.scan("kg = 5").count() == 0
 
 
+def test_a_branch_shows_the_current_columns(cluster: Cluster, name: str) -> None:
+    table = table_of(ROWS, cluster, name)
+    table.manage_snapshots().create_branch(table.metadata.current_snapshot_id, "audit").commit()
+    table.update_schema().delete_column("kg").commit()
+    table.update_schema().add_column("kg", LongType()).commit()
+
+    assert table.scan("kg is null").use_ref("audit").to_arrow()["kg"].to_pylist() == [None, None]
+
+
 def test_a_plain_catalogs_delete_goes_by_the_current_columns(cluster: Cluster, name: str) -> None:
     """The corrections reach every catalog of the process, and PyIceberg plans a delete by a scan of its branch."""
     rows = pa.table({"price": [1, 2], "cents": [100, 200]})

@@ -35,6 +35,17 @@ CASES = {
     "old-snapshot": ("test_scans", "test_an_old_snapshot_is_filtered_by_its_own_columns"),
     "count": ("test_scans", "test_a_count_agrees_with_a_read_of_a_null_partition", "hr != 1"),
     "equality-delete": ("test_scans", "test_only_its_keys_let_a_scan_skip_an_equality_delete"),
+    "int96": ("test_filters", "test_a_delete_keeps_int96_times"),
+    "float": ("test_filters", "test_a_float_is_compared_in_32_bits"),
+    "double": ("test_filters", "test_a_partition_of_a_double_keeps_its_64_bits"),
+    "upsert-columns": ("test_rows", "test_an_upsert_compares_with_the_current_columns"),
+    "nan": ("test_filters", "test_a_scan_finds_a_nan_beside_one_other_value", "kg is nan"),
+    "fraction": ("test_filters", "test_an_integer_is_compared_with_the_number_as_written", "kg >= 2.4", [3]),
+    "quoted": ("test_filters", "test_an_integer_is_compared_with_the_number_as_written", f"kg = '{2**53 + 1}'", []),
+    "not-like": ("test_filters", "test_not_like_looks_into_a_truncated_partition"),
+    "default": ("test_filters", "test_a_filter_finds_a_default", "date", "2020-01-02"),
+    "added-null": ("test_filters", "test_no_negation_selects_a_null", "kg != 5"),
+    "branch": ("test_scans", "test_a_branch_shows_the_current_columns"),
     "staged": ("test_scans", "test_the_last_snapshot_of_a_staged_write_has_its_result", "overwrite"),
 }
 

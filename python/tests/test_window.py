@@ -6,6 +6,7 @@ import pytest
 from conftest import Cluster
 from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import BadRequestError
+from pyiceberg.types import LongType
 
 from waybill import WaybillCatalog
 from waybill.catalog import WaybillTable
@@ -47,6 +48,14 @@ def test_history_before_the_window_is_reached_by_range(appender: WaybillTable, r
     assert [len(table.scan(snapshot_id=each.snapshot_id).to_arrow()) for each in kept] == [1, 2, 3, 4, 5]
     assert table.snapshot_by_id(7) is None
     assert table.snapshot_by_id(other.current_snapshot().snapshot_id) is None
+
+
+def test_a_hidden_snapshot_is_filtered_by_its_own_columns(appender: WaybillTable) -> None:
+    appender.update_schema().rename_column("id", "former").commit()
+    appender.update_schema().add_column("id", LongType()).commit()
+
+    for each in appender.snapshots():
+        assert appender.scan("id = 0", snapshot_id=each.snapshot_id).to_arrow().to_pylist() == [{"id": 0}]
 
 
 def test_plain_pyiceberg_cannot_expire_by_the_window(cluster: Cluster, name: str, appender: WaybillTable) -> None:

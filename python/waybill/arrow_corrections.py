@@ -4,10 +4,13 @@ from __future__ import annotations
 
 import builtins
 from collections.abc import Iterable, Iterator
+from contextvars import ContextVar, copy_context
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from pyiceberg.expressions import BooleanExpression, BoundIsNaN
+from pyiceberg.expressions.visitors import bind
 from pyiceberg.io import FileIO
 from pyiceberg.io import pyarrow as stock
 from pyiceberg.manifest import DataFile, FileFormat
@@ -19,6 +22,7 @@ from pyiceberg.partitioning import (
     partition_record_value,
 )
 from pyiceberg.schema import Schema
+from pyiceberg.table import FileScanTask
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.types import (
@@ -31,13 +35,21 @@ from pyiceberg.types import (
     NestedField,
     StringType,
     StructType,
+    TimestampNanoType,
+    TimestamptzNanoType,
 )
 
+from waybill.filters import for_scan, leaves
 from waybill.rows import foreign_columns
 
 _stock_read_deletes = stock._read_deletes
 _stock_describe_file = stock.parquet_file_to_data_file
 _stock_determine_partitions = stock._determine_partitions
+_stock_file_format = stock._get_file_format
+_stock_batches = stock._task_to_record_batches
+
+# PyIceberg chooses a file's reader where it has no schema at hand.
+_int96_unit = ContextVar("int96_unit", default="us")
 
 
 class _Projection(stock.ArrowProjectionVisitor):
@@ -192,12 +204,50 @@ def _read_deletes(io: FileIO, file: DataFile) -> dict[str, pa.ChunkedArray]:
     return {path.as_py(): pa.chunked_array([positions.values]) for path, positions in pairs}
 
 
+def _file_format(kind: FileFormat, **options: Any) -> Any:
+    """Arrow reads the INT96 times of Hive and Spark as nanoseconds, which wrap round outside the years 1677 to 2262."""
+    if kind == FileFormat.PARQUET:
+        options["coerce_int96_timestamp_unit"] = _int96_unit.get()
+    return _stock_file_format(kind, **options)
+
+
+def _batches(
+    io: FileIO,
+    task: FileScanTask,
+    rows: BooleanExpression,
+    selected: Schema,
+    table: Schema,
+    ids: set[int],
+    deletes: list[pa.ChunkedArray] | None,
+    *more: Any,
+    **options: Any,
+) -> Iterator[pa.RecordBatch]:
+    if not deletes and any(isinstance(each, BoundIsNaN) for each in leaves(rows)):
+        # Arrow skips a row group by bounds that leave NaNs out. With a list of deletes, PyIceberg lets it skip none.
+        deletes = [pa.chunked_array([[]], pa.int64())]
+    fields = table._lazy_id_to_field | selected._lazy_id_to_field
+    reading = copy_context()
+    if any(isinstance(fields[each].field_type, TimestampNanoType | TimestamptzNanoType) for each in ids):
+        reading.run(_int96_unit.set, "ns")
+    batches = _stock_batches(io, task, rows, selected, table, ids, deletes, *more, **options)
+    while (batch := reading.run(next, batches, None)) is not None:
+        yield batch
+
+
+def _bind(schema: Schema, rows: BooleanExpression, case_sensitive: bool) -> BooleanExpression:
+    """PyIceberg lets a null match `not in`, and any negation if the file lacks the column."""
+    return bind(schema, for_scan(rows, schema, case_sensitive), case_sensitive)
+
+
 def install() -> None:
     vars(stock).update(
         ArrowProjectionVisitor=_Projection,
         DataFileStatistics=_Statistics,
         _determine_partitions=_determine_partitions,
         _get_column_projection_values=_partition_values,
+        _get_file_format=_file_format,
         _read_deletes=_read_deletes,
+        _task_to_record_batches=_batches,
+        bind=_bind,
         parquet_file_to_data_file=_describe_file,
     )

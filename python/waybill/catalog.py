@@ -175,7 +175,8 @@ class WaybillTable(Table):
             hidden = self._hidden({"snapshot": str(scan.snapshot_id)})
             if hidden is not None:
                 others = (each for each in shown.snapshots if each is not listed)
-                scan.table_metadata = shown.model_copy(update={"snapshots": [hidden, *others]})
+                # A scan chooses its filter's columns as it is built.
+                return scan.update(table_metadata=shown.model_copy(update={"snapshots": [hidden, *others]}))
         return scan
 
     def _hidden(self, start: Mapping[str, str]) -> Snapshot | None:

@@ -1,28 +1,57 @@
-"""Corrections to PyIceberg's expressions, which it offers no way to override.
+"""Corrections to PyIceberg's expressions and manifests, which it offers no way to override.
 
 They hold for every catalog in the process, so each changes only a wrong result or a crash.
 See journal/correcting-pyiceberg.md.
 """
 
 import struct
+from typing import Any
 
+from pyiceberg.avro.reader import DoubleReader
 from pyiceberg.conversions import from_bytes
-from pyiceberg.expressions import BooleanExpression, SetPredicate
-from pyiceberg.expressions.literals import AboveMax, BelowMin
-from pyiceberg.schema import Schema
-from pyiceberg.types import DoubleType, LongType
+from pyiceberg.expressions import (
+    BooleanExpression,
+    BoundNotStartsWith,
+    BoundPredicate,
+    LiteralPredicate,
+    SetPredicate,
+    UnboundPredicate,
+)
+from pyiceberg.expressions.visitors import _ColumnNameTranslator
+from pyiceberg.partitioning import _to_partition_representation
+from pyiceberg.transforms import TruncateTransform
+from pyiceberg.types import DoubleType, FloatType, LongType
+
+from waybill.literals import as_float, bind_comparison, bind_set
+
+_stock_project = TruncateTransform.project
+_stock_translate = _ColumnNameTranslator.visit_bound_predicate
 
 
-def _bind_set(self: SetPredicate, schema: Schema, case_sensitive: bool = True) -> BooleanExpression:
-    """PyIceberg takes a literal that its column cannot hold for the nearest one that it can."""
-    term = self.term.bind(schema, case_sensitive)
-    literals = (each.to(term.ref().field.field_type) for each in self.literals)
-    held = {each for each in literals if not isinstance(each, AboveMax | BelowMin)}
-    return self.as_bound(term, held)  # type: ignore
+def _project(truncate: TruncateTransform[Any], name: str, pred: BoundPredicate) -> UnboundPredicate | None:
+    """PyIceberg cuts the prefix of a `not like` to the width, and so skips a partition that has other texts too."""
+    if isinstance(pred, BoundNotStartsWith) and len(pred.literal.value) > truncate.width:
+        return None
+    return _stock_project(truncate, name, pred)
+
+
+def _translate(file: _ColumnNameTranslator, predicate: BoundPredicate) -> BooleanExpression:
+    """For a file that lacks a column, PyIceberg compares its default as a Python date, say, with a number of days."""
+    field = predicate.term.ref().field
+    kind, default = field.field_type, field.initial_default
+    if default is not None and kind.is_primitive:
+        held = as_float(default) if isinstance(kind, FloatType) else _to_partition_representation(kind, default)
+        file.projected_field_values = {field.field_id: held, **file.projected_field_values}
+    return _stock_translate(file, predicate)
 
 
 def install() -> None:
-    SetPredicate.bind = _bind_set  # type: ignore
+    LiteralPredicate.bind = bind_comparison  # type: ignore
+    SetPredicate.bind = bind_set  # type: ignore
+    TruncateTransform.project = _project  # type: ignore
+    _ColumnNameTranslator.visit_bound_predicate = _translate  # type: ignore
+    # The compiled decoder rounds a partition's double to 32 bits, and a rewritten manifest would keep that.
+    DoubleReader.read = lambda _, decoder: struct.unpack("<d", decoder.read(8))[0]  # type: ignore
     # A bound from before its column was widened has four bytes.
     from_bytes.register(LongType, lambda _, bound: struct.unpack("<i" if len(bound) == 4 else "<q", bound)[0])
     from_bytes.register(DoubleType, lambda _, bound: struct.unpack("<f" if len(bound) == 4 else "<d", bound)[0])

@@ -1,6 +1,7 @@
-"""Filters on which PyIceberg's deletes cannot go wrong."""
+"""Filters on which PyIceberg's deletes and scans cannot go wrong."""
 
 import math
+from collections.abc import Iterator
 from typing import Any
 
 from pyiceberg.expressions import (
@@ -8,8 +9,13 @@ from pyiceberg.expressions import (
     BooleanExpression,
     BoundReference,
     EqualTo,
+    GreaterThan,
+    GreaterThanOrEqual,
+    In,
     IsNaN,
     IsNull,
+    LessThan,
+    LessThanOrEqual,
     Not,
     NotEqualTo,
     NotIn,
@@ -17,6 +23,7 @@ from pyiceberg.expressions import (
     NotNull,
     Or,
     Reference,
+    StartsWith,
     UnboundPredicate,
 )
 from pyiceberg.schema import Schema
@@ -30,7 +37,21 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
     for `!=` if one value is either, and in a file that it rewrites it misjudges rows under `or`. So here each predicate
     says so itself.
     """
+    return _spelled_out(rows, schema, case_sensitive, ())
 
+
+def for_scan(rows: BooleanExpression, schema: Schema, case_sensitive: bool) -> BooleanExpression:
+    """A filter that selects the rows that a delete by this one takes.
+
+    A scan never negates it, so the predicates that match no null or NaN anywhere in PyIceberg can stay short.
+    """
+    plain = (EqualTo, In, LessThan, LessThanOrEqual, GreaterThan, GreaterThanOrEqual, StartsWith)
+    return _spelled_out(rows, schema, case_sensitive, plain)
+
+
+def _spelled_out(
+    rows: BooleanExpression, schema: Schema, case_sensitive: bool, plain: tuple[type, ...]
+) -> BooleanExpression:
     def spell(part: BooleanExpression, negated: bool) -> BooleanExpression:
         if isinstance(part, Not):
             return spell(part.child, not negated)
@@ -38,7 +59,7 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
             left, right = spell(part.left, negated), spell(part.right, negated)
             return And(left, right) if isinstance(part, And) != negated else Or(left, right)
         test = ~part if negated else part
-        if not isinstance(part, UnboundPredicate):
+        if not isinstance(part, UnboundPredicate) or (isinstance(part, plain) and not negated):
             return test
         column = part.term
         takes_null = isinstance(test, IsNull)
@@ -52,6 +73,16 @@ def two_valued(rows: BooleanExpression, schema: Schema, case_sensitive: bool) ->
         return Or(IsNull(term=column), test) if takes_null else And(NotNull(term=column), test)
 
     return spell(rows, negated=False)
+
+
+def leaves(rows: BooleanExpression) -> Iterator[BooleanExpression]:
+    if isinstance(rows, And | Or):
+        yield from leaves(rows.left)
+        yield from leaves(rows.right)
+    elif isinstance(rows, Not):
+        yield from leaves(rows.child)
+    else:
+        yield rows
 
 
 def same_as(column: str, value: Any) -> BooleanExpression:

@@ -1,19 +1,23 @@
 """Corrections to how PyIceberg plans a scan, on the terms of `corrections`."""
 
 import functools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any
 
-from pyiceberg.expressions import And, BooleanExpression, Not, Or, Reference, UnboundPredicate
+from pyiceberg.expressions import BooleanExpression, Reference, UnboundPredicate
 from pyiceberg.expressions.visitors import ResidualEvaluator
 from pyiceberg.manifest import DataFile, DataFileContent
 from pyiceberg.schema import Schema
-from pyiceberg.table import DataScan, TableScan
+from pyiceberg.table import DataScan, FileScanTask, TableScan
 from pyiceberg.table.refs import SnapshotRefType
 from pyiceberg.typedef import Record
 
+from waybill.filters import for_scan, leaves
+
 _stock_init = TableScan.__init__
 _stock_use_ref = TableScan.use_ref
+_stock_projection = TableScan.projection
+_stock_plan = DataScan._plan_files_local
 _stock_metrics_evaluator = DataScan._build_metrics_evaluator
 _stock_residual_for = ResidualEvaluator.residual_for
 
@@ -29,6 +33,11 @@ def _use_ref(scan: TableScan, name: str) -> TableScan:
     ref = scan.table_metadata.refs[name]
     is_branch = ref.snapshot_ref_type == SnapshotRefType.BRANCH
     return scan.update(snapshot_id=_BranchHead(ref.snapshot_id)) if is_branch else fixed
+
+
+def _projection(scan: TableScan) -> Schema:
+    """PyIceberg filters a branch by today's columns, but shows those of its last commit."""
+    return _stock_projection(scan.update(snapshot_id=None) if isinstance(scan.snapshot_id, _BranchHead) else scan)
 
 
 @functools.wraps(_stock_init)  # PyIceberg copies a scan by this signature.
@@ -51,13 +60,13 @@ def _ids(schema: Schema, case_sensitive: bool) -> dict[str, int]:
 
 
 def _columns(rows: BooleanExpression) -> Iterator[str]:
-    if isinstance(rows, And | Or):
-        yield from _columns(rows.left)
-        yield from _columns(rows.right)
-    elif isinstance(rows, Not):
-        yield from _columns(rows.child)
-    elif isinstance(rows, UnboundPredicate) and isinstance(rows.term, Reference):
-        yield rows.term.name
+    terms = (each.term for each in leaves(rows) if isinstance(each, UnboundPredicate))
+    return (term.name for term in terms if isinstance(term, Reference))
+
+
+def _plan(scan: DataScan) -> Iterable[FileScanTask]:
+    rows = for_scan(scan.row_filter, scan.table_metadata.schema(), scan.case_sensitive)
+    return _stock_plan(scan.update(row_filter=rows))
 
 
 def _metrics_evaluator(scan: DataScan) -> Callable[[DataFile], bool]:
@@ -84,5 +93,7 @@ def _residual_for(evaluator: ResidualEvaluator, partition_data: Record) -> Boole
 def install() -> None:
     TableScan.__init__ = _init  # type: ignore
     TableScan.use_ref = _use_ref  # type: ignore
+    TableScan.projection = _projection  # type: ignore
+    DataScan._plan_files_local = _plan  # type: ignore
     DataScan._build_metrics_evaluator = _metrics_evaluator  # type: ignore
     ResidualEvaluator.residual_for = _residual_for  # type: ignore

@@ -357,15 +357,8 @@ class _NotedDelete(_DeleteFiles):
 
 
 def _as_read_on(branch: str, metadata: TableMetadata) -> TableMetadata:
-    """PyIceberg scans a branch by its head's schema, so an upsert would compare its rows with old columns.
-
-    In place of a missing branch it scans main, though the branch then starts empty.
-    """
-    heads = {ref.snapshot_id for ref in metadata.refs.values()}
-    current = {"schema_id": metadata.current_schema_id}
-    snapshots = [each.model_copy(update=current) if each.snapshot_id in heads else each for each in metadata.snapshots]
-    fallback = metadata.current_snapshot_id if branch in metadata.refs else None
-    return metadata.model_copy(update={"snapshots": snapshots, "current_snapshot_id": fallback})
+    """In place of a missing branch PyIceberg scans main, though the branch then starts empty."""
+    return metadata if branch in metadata.refs else metadata.model_copy(update={"current_snapshot_id": None})
 
 
 def _as_if_published(staged: tuple[TableUpdate, ...], metadata: TableMetadata) -> TableMetadata:

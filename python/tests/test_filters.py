@@ -1,0 +1,214 @@
+"""Scans, counts and deletes take the same rows: those for which a filter is true."""
+
+import math
+import operator
+import random
+import struct
+from ctypes import c_float
+from datetime import datetime
+from decimal import Decimal
+from typing import Any
+
+import pyarrow as pa
+import pytest
+from conftest import Cluster
+from pyiceberg import expressions as e
+from pyiceberg.manifest import DataFileContent
+from pyiceberg.schema import Schema
+from pyiceberg.table import DataScan, Table
+from pyiceberg.transforms import TruncateTransform
+from pyiceberg.typedef import Record
+from pyiceberg.types import DoubleType, LongType, NestedField
+from test_catalog import ours
+from test_deletes import COMPARISONS, Drawn, drawn_filter, ids
+from test_inherited_bugs import described, stored, table_of
+
+pytestmark = pytest.mark.filterwarnings("ignore:Delete operation did not match")
+
+WHOLE = [2, Decimal("1.5"), Decimal("2.4"), Decimal("-0.5"), Decimal("2.0"), "1.5", 2**31, -(2**70)]
+REAL = [0.1, 0.7, c_float(0.1).value, Decimal("0.7"), 5, 1e39, -1e39, math.inf]
+# By column: its first type, its values, and the literals that it is compared with.
+COLUMNS: dict[str, tuple[pa.DataType, list[Any], list[Any]]] = {
+    "whole": (pa.int32(), [-1, 0, 1, 2, 3, 2**31 - 1], WHOLE),
+    "single": (pa.float32(), [0.1, 0.7, 5, math.inf, math.nan], REAL),
+    "widened": (pa.float32(), [0.1, 0.7, 5, math.inf], REAL),
+    "price": (pa.decimal128(5, 1), [Decimal("0.1"), Decimal("0.2")], [0.1, 0.14, 0.15, 0.2, 1]),
+    "text": (pa.string(), ["a", "ab", "abc", "abd", "b"], ["a", "ab", "abc", "c"]),
+    "added": (pa.int64(), [1, 2, 3], WHOLE),
+}
+
+
+def stored_rows(table: Table, rows: list[dict[str, Any]], **options: Any) -> str:
+    return stored(table, pa.Table.from_pylist(rows, table.schema().as_arrow()), **options)
+
+
+def add_file(table: Table, path: str, records: int, **description: Any) -> None:
+    with table.transaction() as transaction, transaction.update_snapshot().fast_append() as files:
+        files.append_data_file(described(table, path, records, DataFileContent.DATA, **description))
+
+
+def assert_selects(table: Table, rows: str | e.BooleanExpression, matched: list[int]) -> None:
+    assert sorted(table.scan(rows).to_arrow()["id"].to_pylist()) == matched, rows
+    assert table.scan(rows).count() == len(matched), rows
+
+
+def assert_takes(table: Table, rows: str | e.BooleanExpression, matched: list[int]) -> None:
+    assert_selects(table, rows, matched)
+    left = [each for each in ids(table) if each not in matched]
+    table.delete(rows)
+    assert ids(table) == left, rows
+
+
+def on_format_3(table: Table, *columns: NestedField) -> DataScan:
+    """A scan of the table's files under other columns, since PyIceberg writes no table of that format."""
+    schema = Schema(*columns, schema_id=table.schema().schema_id)
+    return DataScan(table.metadata.model_copy(update={"schemas": [schema], "format_version": 3}), table.io)
+
+
+@pytest.mark.parametrize(
+    ("rows", "matched"),
+    [("kg >= 2.4", [3]), ("kg <= 1.5", [1]), ("kg in (1.5, 2.0)", [2]), (f"kg = '{2**53 + 1}'", [])],
+)
+def test_an_integer_is_compared_with_the_number_as_written(
+    cluster: Cluster, name: str, rows: str, matched: list[int]
+) -> None:
+    assert_takes(table_of(pa.table({"id": [1, 2, 3], "kg": [1, 2, 2**53]}), cluster, name), rows, matched)
+
+
+def test_a_float_is_compared_in_32_bits(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), "kg": pa.float32()}))
+    path = stored_rows(table, [{"id": 1, "kg": 0.1}, {"id": 2, "kg": 5}])
+    bounds = {"lower_bounds": {2: struct.pack("<f", 0.1)}, "upper_bounds": {2: struct.pack("<f", 5)}}
+    add_file(table, path, 2, null_value_counts={2: 0}, nan_value_counts={2: 0}, **bounds)
+
+    assert_selects(table, "kg = 0.1", [1])
+    assert_takes(table, "kg > 0.1", [2])
+
+
+def test_a_partition_of_a_double_keeps_its_64_bits(cluster: Cluster, name: str) -> None:
+    rows = pa.table({"id": [1, 2], "kg": [0.1, 5]})
+    table = ours(*cluster.uris).create_table(name, rows.schema)
+    table.update_spec().add_identity("kg").commit()
+    table.append(rows)
+
+    assert_takes(table, "kg > 0.1", [2])
+    assert_takes(table, "kg = 0.1", [1])
+
+
+@pytest.mark.parametrize("rows", ["kg is nan", "kg != 5", "not kg < 6"])
+def test_a_scan_finds_a_nan_beside_one_other_value(cluster: Cluster, name: str, rows: str) -> None:
+    assert_takes(table_of(pa.table({"id": [1, 2], "kg": [5, math.nan]}), cluster, name), rows, [2])
+
+
+def test_not_like_looks_into_a_truncated_partition(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), "code": pa.string()}))
+    table.update_spec().add_field("code", TruncateTransform(2)).commit()
+    path = stored_rows(table, [{"id": 1, "code": "abc"}, {"id": 2, "code": "abd"}])
+    add_file(table, path, 2, partition=Record("ab"))
+
+    assert not table.scan("code not like 'ab%'").plan_files()
+    assert_takes(table, "code not like 'abe%'", [1, 2])
+
+
+@pytest.mark.parametrize("rows", ["kg != 5", "not kg > 3", "kg not in (5, 6)"])
+def test_no_negation_selects_a_null(cluster: Cluster, name: str, rows: str) -> None:
+    table = table_of(pa.table({"id": [1]}), cluster, name)
+    table.update_schema().add_column("kg", LongType()).commit()
+    table.append(pa.table({"id": [2, 3, 4], "kg": [None, 1, 5]}))
+
+    assert_takes(table, rows, [3])
+
+
+@pytest.mark.parametrize(
+    ("kind", "default"),
+    [
+        ("date", "2020-01-02"),
+        ("time", "01:00:00"),
+        ("timestamp", "2020-01-02T01:00:00"),
+        ("timestamptz", "2020-01-02T01:00:00+00:00"),
+        ("uuid", "00000000-0000-0000-0000-000000000007"),
+        ("decimal(5, 2)", "1.50"),
+        ("float", 0.1),
+        ("long", 0),
+    ],
+)
+def test_a_filter_finds_a_default(cluster: Cluster, name: str, kind: str, default: Any) -> None:
+    table = table_of(pa.table({"id": [1]}), cluster, name)
+    scan = on_format_3(table, *table.schema().fields, NestedField(2, "added", kind, initial_default=default))
+
+    assert scan.filter(e.EqualTo("added", default)).count() == 1
+    assert scan.filter(e.NotEqualTo("added", default)).count() == 0
+
+
+def test_a_delete_keeps_int96_times(cluster: Cluster, name: str) -> None:
+    rows = [{"id": 1, "due": datetime(9999, 12, 31)}, {"id": 2, "due": datetime(2020, 1, 1)}]
+    table = ours(*cluster.uris).create_table(name, pa.Table.from_pylist(rows).schema)
+    add_file(table, stored_rows(table, rows, store_schema=False, use_deprecated_int96_timestamps=True), 2)
+
+    table.delete("id = 2")
+
+    assert table.scan().to_arrow().to_pylist() == rows[:1]
+
+
+def test_int96_times_keep_their_nanoseconds_in_a_column_that_has_them(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, pa.schema({"due": pa.timestamp("us")}))
+    column = NestedField(1, "due", "timestamp_ns")
+    path = stored(table, pa.table({"due": [1001]}, Schema(column).as_arrow()), use_deprecated_int96_timestamps=True)
+    add_file(table, path, 1)
+
+    assert on_format_3(table, column).to_arrow()["due"][0].value == 1001
+
+
+@pytest.mark.parametrize("partition", [None, "whole", "widened", "text"])
+def test_drawn_filters_take_what_a_plain_model_does(cluster: Cluster, name: str, partition: str | None) -> None:
+    draw = random.Random(str(partition))
+    table = drawn_table(draw, cluster, name, partition)
+    rows, whole = table.scan().to_arrow().to_pylist(), table.metadata.current_snapshot_id
+
+    for number in range(40):
+        condition, truth = drawn_filter(draw, number % 3, drawn_predicate)
+        matched = sorted(row["id"] for row in rows if truth(row))
+        if number % 5:
+            assert_selects(table, condition, matched)
+        else:
+            assert_takes(table, condition, matched)
+            table.manage_snapshots().set_current_snapshot(whole).commit()
+
+
+def drawn_table(draw: random.Random, cluster: Cluster, name: str, partition: str | None) -> Table:
+    """Half of its rows are older than the column `added`, and than the type of `widened`."""
+    first = {column: kind for column, (kind, _, _) in COLUMNS.items() if column != "added"}
+    table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), **first}))
+    if partition:
+        table.update_spec().add_identity(partition).commit()
+    for start in range(0, 12, 3):
+        if start == 6:
+            table.update_schema().update_column("widened", DoubleType()).add_column("added", LongType()).commit()
+        rows = [
+            {"id": start + n} | {column: draw.choice([None, *values]) for column, (_, values, _) in COLUMNS.items()}
+            for n in range(3)
+        ]
+        table.append(pa.Table.from_pylist(rows, table.schema().as_arrow()))
+    return table
+
+
+def drawn_predicate(draw: random.Random) -> Drawn:
+    column = draw.choice(list(COLUMNS))
+    literals = draw.sample(COLUMNS[column][2], 2)
+    values = [meaning(column, each) for each in literals]
+    kind, compare = draw.choice([*COMPARISONS, (e.LessThanOrEqual, operator.le), (e.GreaterThan, operator.gt)])
+    choices = [
+        *[(kind(column, literals[0]), lambda it: compare(it, values[0]))] * 4,
+        (e.In(column, literals), lambda it: it in values),
+        (e.NotIn(column, literals), lambda it: it not in values),
+    ]
+    if column == "text":
+        choices += [(e.NotStartsWith(column, literals[0]), lambda it: not it.startswith(values[0]))] * 3
+    predicate, test = draw.choice(choices)
+    return predicate, lambda row: None if row[column] is None else test(row[column])
+
+
+def meaning(column: str, literal: Any) -> Any:
+    if column in ("single", "widened"):
+        return c_float(literal).value if column == "single" and abs(literal) < 1e38 else float(literal)
+    return literal if column == "text" else Decimal(str(literal))
