@@ -471,6 +471,43 @@ class WindowTest extends OnOneTable {
                 .hasMessageContaining("was published already");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aJobIsNotPublishedWhileOneOfItsStagedSnapshotsIsHidden(boolean byFastForward) {
+        set(Map.of(WINDOW, "3"));
+        append(1);
+        long first = stage();
+        append(5);
+        later();
+        long second = stage();
+        append(byFastForward ? 0 : 1);
+        table.refresh();
+
+        assertThatThrownBy(() -> table.manageSnapshots().cherrypick(second).commit())
+                .hasMessageContaining("Snapshot %d has the same wap.id", first);
+
+        TestCatalog.metadata(setRef("first", "tag", first));
+        table.refresh();
+        table.manageSnapshots().cherrypick(second).commit();
+        assertThat(load().currentSnapshot().summary()).containsValue("load-7");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anotherJobsHiddenSnapshotStopsNoPublication(boolean byFastForward) {
+        set(Map.of(WINDOW, "3"));
+        table.newFastAppend().set("wap.id", "load-6").stageOnly().commit();
+        append(5);
+        later();
+        long staged = stage();
+        append(byFastForward ? 0 : 1);
+        table.refresh();
+
+        table.manageSnapshots().cherrypick(staged).commit();
+
+        assertThat(load().currentSnapshot().summary()).containsValue("load-7");
+    }
+
     @Test
     void aTableLeavesWithAllItsHistory() {
         set(Map.of(WINDOW, "2"));

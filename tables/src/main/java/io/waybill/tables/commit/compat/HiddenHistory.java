@@ -41,7 +41,7 @@ public final class HiddenHistory {
     }
 
     /**
-     * Refuses to bring back a snapshot that has lost a file, or to publish one twice. It remembers what it has read, so it
+     * Refuses to bring back a snapshot that has lost a file, or to publish a job twice or in part. It remembers what it has read, so it
      * is slow only when it is first called, before the table is locked.
      *
      * @param draft before any update is applied
@@ -72,7 +72,8 @@ public final class HiddenHistory {
                 // A cherry-pick of the head's own child is a fast-forward, and adds no snapshot.
                 if (ref.name().equals(SnapshotRef.MAIN_BRANCH)
                         && Objects.equals(snapshot.parentId(), draft.headOf(ref.name()))) {
-                    requireFirst(draft, snapshot.summary().get(SnapshotSummary.STAGED_WAP_ID_PROP), null);
+                    String wapId = snapshot.summary().get(SnapshotSummary.STAGED_WAP_ID_PROP);
+                    requireFirst(draft, wapId, wapId == null ? null : String.valueOf(snapshot.id()));
                 }
             }
         }
@@ -151,12 +152,12 @@ public final class HiddenHistory {
     private void requireFirst(Draft draft, @Nullable String wapId, @Nullable String source) {
         if (wapId != null || source != null) {
             publications
-                    .computeIfAbsent(Arrays.asList(wapId, source), _ -> new Publication(wapId, source))
+                    .computeIfAbsent(Arrays.asList(wapId, source), _ -> new Publication(wapId, source, sender))
                     .requireFirst(draft);
         }
     }
 
-    private static boolean isNamed(Draft draft, long snapshotId) {
+    static boolean isNamed(Draft draft, long snapshotId) {
         return draft.refs().values().stream().anyMatch(ref -> ref.snapshotId() == snapshotId);
     }
 }

@@ -9,24 +9,26 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.SnapshotInfo;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One cherry-pick to main. Iceberg refuses it if an ancestor has the same write-audit-publish id or source, but under a window
- * it does not see them all. So the catalog reads the hidden snapshots' rows, each once however often the commit is tried.
+ * One cherry-pick to main. Iceberg refuses it if an ancestor has the same write-audit-publish id or source, and Spark if
+ * several snapshots were staged under that id. Under a window they do not see them all. So the catalog reads the hidden
+ * snapshots' rows, each once however often the commit is tried.
  */
 final class Publication {
     private final String wapId;
     private final @Nullable Long sourceId;
+    private final Sender sender;
     private long searchedTo;
 
-    Publication(@Nullable String wapId, @Nullable String source) {
+    Publication(@Nullable String wapId, @Nullable String source, Sender sender) {
+        this.sender = sender;
         this.wapId = Strings.nullToEmpty(wapId);
         this.sourceId = Longs.tryParse(Strings.nullToEmpty(source));
     }
@@ -39,17 +41,32 @@ final class Publication {
         long end = Objects.requireNonNull(draft.base().window()).first();
         long start = !wapId.isEmpty() ? 0 : source == null ? end : source.ordinal();
         Long head = draft.headOf(SnapshotRef.MAIN_BRANCH);
-        Optional<Entry> earlier = draft.list(ListKind.SNAPSHOTS)
+        List<Entry> same = draft.list(ListKind.SNAPSHOTS)
                 .streamFrom(Math.max(start, searchedTo))
                 .takeWhile(entry -> entry.ordinal() < end)
                 .filter(entry -> isSame(entry, source != null))
-                .filter(entry -> Stream.ofNullable(table.landed(entry.snapshotId()))
-                        .anyMatch(landed -> table.isAncestor(landed, head)))
-                .findFirst();
-        searchedTo = earlier.map(Entry::ordinal).orElse(end);
-        if (earlier.isPresent()) {
-            throw Refusal.cannotTell("The cherry-pick was published already, by snapshot %d, which the window hides"
-                    .formatted(earlier.get().snapshotId()));
+                .toList();
+        for (Entry entry : same) {
+            Lineage.Landed landed = table.landed(entry.snapshotId());
+            if (landed != null && table.isAncestor(landed, head)) {
+                throw Refusal.cannotTell("The cherry-pick was published already, by snapshot %d, which the window hides"
+                        .formatted(entry.snapshotId()));
+            }
+        }
+        if (sender.publishesByWindow()) {
+            same.forEach(entry -> requireShownIfStaged(SnapshotInfo.of(entry), draft));
+        }
+        searchedTo = end;
+    }
+
+    private void requireShownIfStaged(SnapshotInfo snapshot, Draft draft) {
+        if (wapId.equals(snapshot.summary().get(SnapshotSummary.STAGED_WAP_ID_PROP))
+                && !Objects.equals(sourceId, snapshot.id())
+                && !HiddenHistory.isNamed(draft, snapshot.id())) {
+            throw Refusal.cannotTell(
+                    ("Snapshot %d has the same wap.id, but the window hides it, so this may publish only"
+                                    + " part of a job. Widen the window, or use Waybill's Java client")
+                            .formatted(snapshot.id()));
         }
     }
 

@@ -27,6 +27,11 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
         return library.startsWith(JAVA) || skipsEqualityDeletes();
     }
 
+    /** Spark's {@code publish_changes} takes a job's staged snapshot for its only one if it is shown no other. */
+    public boolean publishesByWindow() {
+        return library.startsWith(JAVA);
+    }
+
     /** PyIceberg cannot apply them, and notices only those that its statement's filter matches. */
     public boolean skipsEqualityDeletes() {
         return library.startsWith("PyIceberg");
