@@ -159,7 +159,7 @@ def test_int96_times_keep_their_nanoseconds_in_a_column_that_has_them(cluster: C
     assert on_format_3(table, column).to_arrow()["due"][0].value == 1001
 
 
-@pytest.mark.parametrize("partition", [None, "whole", "widened", "text"])
+@pytest.mark.parametrize("partition", [None, "whole", "single", "widened"])
 def test_drawn_filters_take_what_a_plain_model_does(cluster: Cluster, name: str, partition: str | None) -> None:
     draw = random.Random(str(partition))
     table = drawn_table(draw, cluster, name, partition)

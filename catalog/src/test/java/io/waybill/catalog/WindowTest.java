@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With a window, stock clients see the newest snapshots and those that refs name, and the rest are kept. */
 class WindowTest extends OnOneTable {
@@ -506,6 +508,19 @@ class WindowTest extends OnOneTable {
         table.manageSnapshots().cherrypick(staged).commit();
 
         assertThat(load().currentSnapshot().summary()).containsValue("load-7");
+    }
+
+    @Test
+    @ExpectedToFail("A window hides staged snapshots like any others")
+    void aStockClientPublishesASnapshotThatTheWindowHasPassed() {
+        set(Map.of(WINDOW, "3"));
+        long staged = stage();
+        append(5);
+        later();
+        table.refresh();
+
+        assertThatCode(() -> table.manageSnapshots().cherrypick(staged).commit())
+                .doesNotThrowAnyException();
     }
 
     @Test
