@@ -24,6 +24,10 @@ class FilesOfABackupTest {
     @Test
     void aPurgeSparesTheMetadataFileThatItsCopyHadInTheBackup() {
         String metadata = backUpACopyOfAPurgedTable(catalog.newFile(0));
+        catalog.table("copy", "owner")
+                .updateProperties()
+                .set("write.metadata.previous-versions-max", "1")
+                .commit();
         IntStream.range(0, 6).forEach(_ -> catalog.append("copy"));
         assertThat(catalog.load("copy").previousFiles())
                 .noneMatch(entry -> entry.file().equals(metadata));
