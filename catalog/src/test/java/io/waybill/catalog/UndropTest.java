@@ -79,6 +79,22 @@ class UndropTest {
         assertThat(undrop().status()).isEqualTo(422);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noTableGivesWayToOneThatWentOnUnderAnotherName(boolean droppedThereToo) {
+        String register = "{\"name\": \"moved\", \"metadata-location\": \"%s\"}"
+                .formatted(fillAndDrop(false).metadataFileLocation());
+        TestCatalog.metadata(catalog.send(Operation.REGISTER_TABLE, "", register));
+        catalog.append("moved");
+        if (droppedThereToo) {
+            catalog.advance(Duration.ofSeconds(1));
+            catalog.send(Operation.DROP_TABLE, "moved", "");
+        }
+        catalog.io.deleteFile(listOf(fillAndDrop(false)));
+
+        assertThat(undrop().status()).isEqualTo(422);
+    }
+
     @Test
     void noTableGivesWayToAnEarlierVersionOfItself() {
         String register = "{\"name\": \"t\", \"metadata-location\": \"%s\"}"

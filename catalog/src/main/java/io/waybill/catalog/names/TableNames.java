@@ -19,8 +19,6 @@ import io.waybill.tables.state.Definition.Placement;
 import io.waybill.tables.state.TableState;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.catalog.TableIdentifierParser;
@@ -32,6 +30,12 @@ public final class TableNames {
     private record Undoable(Dropped drop, TableState table) {
         String uuid() {
             return table.definition().metadata().uuid();
+        }
+
+        /** Whether it may have taken commits since this drop, in another catalog or after a register here. */
+        boolean hasMovedOn(Rows rows) {
+            return Dropped.hasDeparted(rows, table.id())
+                    || !Dropped.lastToGo(rows, Uuids.tables(rows, uuid())).equals(Optional.of(table.id()));
         }
     }
 
@@ -103,14 +107,12 @@ public final class TableNames {
         return Outcome.done();
     }
 
-    /** Of a table that was dropped, registered and dropped again, only the last drop has all of its commits. */
     private static Optional<Undoable> newestWhole(
             List<Dropped> drops, Transaction transaction, Ledger ledger, TableSearch search) {
-        Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
         return drops.stream()
-                .flatMap(drop -> undoable(Stream.of(drop), transaction, ledger).stream())
-                .filter(it -> seen.add(it.uuid()))
                 .skip(1) // which has been searched
+                .flatMap(drop -> undoable(Stream.of(drop), transaction, ledger).stream())
+                .filter(it -> !it.hasMovedOn(transaction.uncheckedRows()))
                 .filter(it -> knownMissing(it.table, search) == null)
                 .findFirst();
     }
