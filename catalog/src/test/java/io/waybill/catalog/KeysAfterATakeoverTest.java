@@ -135,6 +135,21 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         assertThat(live.start().send(unsent).status()).isEqualTo(200);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A drill from a backup leaves the same marks as a restore that served",
+            withExceptions = AssertionError.class)
+    void norDoesADrillFromABackupThatEndedWhileItWasStopped() {
+        Cluster live = warehouse.found(LONG);
+        Cluster drill = warehouse.restore(live.save(), OFF).start();
+        live.stop();
+        drill.runOn();
+        drill.stop();
+        Request unsent = newAppend();
+
+        assertThat(live.start().send(unsent).status()).isEqualTo(200);
+    }
+
     private List<Request> landOnASuccessorOf(Cluster old) {
         old.stop();
         Cluster successor =
