@@ -71,6 +71,14 @@ public final class Ancestry {
         return backTo(headId, 0) != null;
     }
 
+    /** The id of the newest ancestor that is in such a hole, or null. */
+    @Nullable
+    Long missingAncestorOf(@Nullable Long headId) {
+        Point head = pointOf(headId);
+        Point hole = head == null ? null : backTo(head, 0, 0);
+        return hole == null ? null : hole.snapshotId;
+    }
+
     /** Whether the table's first snapshot, if it has had one, landed in the first storage format. */
     public boolean beganWithoutLines() {
         return read(1) == null;

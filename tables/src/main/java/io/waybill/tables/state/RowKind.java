@@ -13,7 +13,7 @@ public enum RowKind {
     SCHEMA('c'),
     /** Where earlier metadata files are, for replays. */
     PAST_DIRECTORIES('o'),
-    /** By version: the metadata file that a registered table came with, for replays. */
+    /** By version: the metadata file that a registered table came with, for replays. A note with no name: its {@link Originals}. */
     ADOPTED('b'),
     /** By slot: recent metadata files that left the log at a gap, for a purge. */
     UNLOGGED('u'),

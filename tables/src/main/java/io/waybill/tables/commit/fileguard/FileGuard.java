@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Condition;
@@ -17,6 +18,7 @@ import io.waybill.tables.state.Ancestry.Answer;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayDeque;
@@ -206,12 +208,16 @@ public final class FileGuard {
 
     /** Refuses files that a branch was lately given, whatever has become of them since. */
     public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
-        for (String file : files) {
-            for (Event event : read(table, FileId.of(file))) {
-                if (event.fate == Fate.ADDED
-                        && Objects.equals(
-                                branch, Origin.of(table, event.snapshotId).branch())) {
-                    throw mayBeResent(event.snapshotId, file);
+        Originals originals = new Originals(table);
+        for (Lineage taker : Iterables.concat(List.of(table), originals.tables())) {
+            for (String file : files) {
+                for (Event event : read(taker, FileId.of(file))) {
+                    if (event.fate == Fate.ADDED
+                            && (taker.equals(table) || originals.had(event.snapshotId))
+                            && Objects.equals(
+                                    branch, Origin.of(taker, event.snapshotId).branch())) {
+                        throw mayBeResent(event.snapshotId, file);
+                    }
                 }
             }
         }
@@ -324,7 +330,11 @@ public final class FileGuard {
         return repeated;
     }
 
-    private record Branch(Lineage table, @Nullable Long headId, Census census) {
+    private record Branch(Lineage table, @Nullable Long headId, Census census, List<Originals.Past> pasts) {
+        Branch(Lineage table, @Nullable Long headId, Census census) {
+            this(table, headId, census, new Originals(table).behind(headId));
+        }
+
         /** What last happened to a file here, if that is known. It is live if and only if that was its addition. */
         @Nullable
         Event fateOf(FileId file, List<Event> events) {
@@ -334,7 +344,27 @@ public final class FileGuard {
             }
             boolean added = last != null && last.fate == Fate.ADDED;
             boolean live = census.has(table, file) || (added && !census.whole());
+            if (last == null && !live) {
+                return rewriteBeforeRegister(file);
+            }
             return live == added ? last : live ? COUNTED : null;
+        }
+
+        private @Nullable Event rewriteBeforeRegister(FileId file) {
+            for (Originals.Past past : pasts) {
+                Event last = newest(past.table(), past.headId(), read(past.table(), file));
+                if (last != null) {
+                    return last.fate == Fate.REWRITTEN ? last : null;
+                }
+            }
+            return null;
+        }
+
+        private byte @Nullable [] outputsOf(Event rewrite) {
+            return Stream.concat(Stream.of(table), pasts.stream().map(Originals.Past::table))
+                    .flatMap(it -> Stream.ofNullable(it.rows().note(outputsKey(it, rewrite))))
+                    .findFirst()
+                    .orElse(null);
         }
 
         /** Whether any file that a rewrite made, or that later ones made of those, stays here. */
@@ -342,7 +372,7 @@ public final class FileGuard {
             Set<Event> seen = new HashSet<>(Set.of(rewrite));
             Deque<Event> rewrites = new ArrayDeque<>(seen);
             while (!rewrites.isEmpty()) {
-                byte[] outputs = table.rows().note(outputsKey(table, rewrites.pop()));
+                byte[] outputs = outputsOf(rewrites.pop());
                 if (outputs == null) {
                     return true;
                 }

@@ -30,6 +30,7 @@ import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.SnapshotInfo;
 import io.waybill.tables.state.WindowProperties;
@@ -220,16 +221,28 @@ public final class Import implements Change {
             runs.dateGaps(draft);
             RunHandover.takeHorizons(table, metadata.uuid(), originals, id -> metadata.snapshot(id) != null);
         }
+        Originals.note(table, originals, metadata.lastSequenceNumber());
         read.samples().forEach(file -> Footprint.addFile(draft, file));
         for (SnapshotInfo snapshot : snapshots) {
             long id = snapshot.id();
-            draft.addSnapshot(snapshot, Snapshots.sourceOf(snapshot.manifestList()), read.liveFilesOf(id));
+            draft.addSnapshot(snapshot, sourceOf(snapshot, originals), read.liveFilesOf(id));
             Footprint.adopt(table.rows(), draft.tableId(), snapshot.manifestList());
             FileGuard.note(draft, snapshot, read.addedBy(id), read.removedBy(id));
             Origin origin = runs.originOf(table, snapshot, branches.get(id), () -> read.ofFlinkCommit(id));
             long at = Math.clamp(snapshot.timestampMillis(), 0, draft.nowMillis());
             Repeats.record(table, id, snapshot.summary(), origin, at);
         }
+    }
+
+    /** What its writer sent, by which a resend is known. That is not its list if the catalog wrote the list. */
+    private static long sourceOf(SnapshotInfo snapshot, List<Lineage> originals) {
+        return originals.stream()
+                .filter(original -> original.snapshot(snapshot.id()) instanceof SnapshotInfo same
+                        && same.manifestList().equals(snapshot.manifestList()))
+                .flatMap(original -> Stream.ofNullable(original.landed(snapshot.id())))
+                .map(Lineage.Landed::source)
+                .findFirst()
+                .orElseGet(() -> Snapshots.sourceOf(snapshot.manifestList()));
     }
 
     /** Nothing if the search has not ended. */

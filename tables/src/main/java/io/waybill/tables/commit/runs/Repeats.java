@@ -16,6 +16,7 @@ import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Origin;
+import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.Run;
 import io.waybill.tables.state.RunHandover;
 import io.waybill.tables.state.Runs;
@@ -383,7 +384,13 @@ public final class Repeats {
             return resent(table, addition, landed);
         }
         Long left = named(addition).findAny().isEmpty() ? null : leftWithRun(table, addition);
-        return rerun(table, addition, left != null ? left : headFor(table, addition));
+        Earlier run = rerun(table, addition, left != null ? left : headFor(table, addition));
+        if (run == null && addition.source() != null && new Originals(table).had(addition.snapshotId())) {
+            throw Refusal.cannotTell(
+                    "Snapshot %d may have landed before the table was registered. Nothing was changed now"
+                            .formatted(addition.snapshotId()));
+        }
+        return run;
     }
 
     /**
