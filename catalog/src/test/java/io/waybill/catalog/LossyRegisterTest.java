@@ -194,7 +194,19 @@ class LossyRegisterTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rollback", "tag", "column", "staged", "property"})
+    @ValueSource(
+            strings = {
+                "rollback",
+                "tag",
+                "column",
+                "staged",
+                "property",
+                "gc",
+                "retention",
+                "window",
+                "location",
+                "path"
+            })
     void aFileThatLacksACommitOfAnyKindIsRefused(String kind) {
         append(2);
         String earlier = currentFile();
@@ -206,6 +218,16 @@ class LossyRegisterTest extends OnOneTable {
             case "column" -> table.updateSchema().renameColumn("id", "number").commit();
             case "staged" ->
                 table.newAppend().appendFile(Lake.file(table)).stageOnly().commit();
+            case "gc" -> table.updateProperties().set("gc.enabled", "false").commit();
+            case "retention" ->
+                table.manageSnapshots().setMinSnapshotsToKeep("main", 100).commit();
+            case "window" -> setWindow(5);
+            case "location" ->
+                table.updateLocation().setLocation(table.location() + "-moved").commit();
+            case "path" ->
+                table.updateProperties()
+                        .set("write.data.path", table.location() + "/new")
+                        .commit();
             default -> table.updateProperties().set("owner", "freight").commit();
         }
         String last = unregisterTheTable();
@@ -215,6 +237,27 @@ class LossyRegisterTest extends OnOneTable {
         assertRefused(register(NAME.name(), earlier), STALE);
 
         assertThat(register(NAME.name(), last).status()).isEqualTo(200);
+    }
+
+    /** Iceberg's {@code rewrite_table_path} changes the paths in a file, and keeps its time. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "5, false"})
+    void theLastFileOfATableThatWasMovedLacksNothing(int window, boolean isErased) {
+        setWindow(window);
+        table.updateProperties()
+                .set("write.data.path", table.location() + "/data")
+                .commit();
+        append(2);
+        String moved = table.location() + "-moved";
+        ObjectNode json = currentJson().put("location", moved);
+        json.withObjectProperty("properties").put("write.data.path", moved + "/data");
+        call(Operation.DROP_TABLE, "");
+        if (isErased) {
+            awaitErasure();
+        }
+
+        assertThat(TestCatalog.metadata(register(NAME.name(), write(json))).location())
+                .isEqualTo(moved);
     }
 
     @Test

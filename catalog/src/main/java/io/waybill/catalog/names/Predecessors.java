@@ -65,8 +65,7 @@ public final class Predecessors {
         }
         byte[] lastChange = copies.isEmpty() ? transaction.get(lastChangeKey(file.uuid())) : null;
         if (lastChange != null) {
-            Unpacker in = new Unpacker(lastChange);
-            require(new LastChange(in.fixed(), in.fixed()), file, "register the newest file in its folder");
+            require(LastChange.read(lastChange), file, "register the newest file in its folder");
         }
         Optional<Long> namesake =
                 Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
@@ -117,9 +116,7 @@ public final class Predecessors {
             transaction.put(erasedKey(uuid), row.pack());
             if (hasEarlierFiles) {
                 LastChange last = LastChange.of(transaction.uncheckedRows(), table.tableId(), head);
-                transaction.put(
-                        lastChangeKey(uuid),
-                        new Packer().fixed(last.atMillis()).fixed(last.digest()).pack());
+                transaction.put(lastChangeKey(uuid), last.row());
             } else {
                 transaction.delete(lastChangeKey(uuid));
             }

@@ -2,31 +2,53 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
+import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.Unpacker;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotRefParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadata.MetadataLogEntry;
+import org.apache.iceberg.util.JsonUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Enough of a table's last commit, of any kind, to tell a metadata file that lacks it.
  *
  * @param atMillis the table's {@code last-updated-ms}
- * @param digest of its refs, its definition and its last sequence number
+ * @param digest of its refs' heads, its last sequence number and most of its definition, as earlier builds compare it
+ * @param content a digest of all that but its paths, and of the rest of its refs and properties. Earlier builds stored none
  */
-public record LastChange(long atMillis, long digest) {
+public record LastChange(
+        long atMillis, long digest, @Nullable Long content) {
     public static LastChange of(Rows rows, long tableId, Head head) {
-        return new LastChange(
+        return of(
                 head.updatedAtMillis(),
-                digestOf(
-                        Definition.read(rows, tableId).metadata(),
-                        TableState.refsIn(rows, tableId),
-                        head.lastSequenceNumber()));
+                Definition.read(rows, tableId).metadata(),
+                TableState.refsIn(rows, tableId),
+                head.lastSequenceNumber());
+    }
+
+    private static LastChange of(long atMillis, TableMetadata table, Map<String, SnapshotRef> refs, long lastNumber) {
+        return new LastChange(atMillis, digestOf(table, refs, lastNumber), contentOf(table, refs, lastNumber));
+    }
+
+    public static LastChange read(byte[] row) {
+        Unpacker in = new Unpacker(row);
+        return new LastChange(in.fixed(), in.fixed(), in.hasMore() ? in.fixed() : null);
+    }
+
+    public byte[] row() {
+        Packer out = new Packer().fixed(atMillis).fixed(digest);
+        return (content == null ? out : out.fixed(content)).pack();
     }
 
     /** Whether a file shows another table, and is older or has a metadata log that passes this time without an entry or a gap for it. */
@@ -39,18 +61,45 @@ public record LastChange(long atMillis, long digest) {
                         .filter(it -> !LogGaps.isMark(it.file()))
                         .isPresent();
         return (file.lastUpdatedMillis() <= atMillis || isFork)
-                && digestOf(file, file.refs(), file.lastSequenceNumber()) != digest;
+                && differsFrom(of(file.lastUpdatedMillis(), file, file.refs(), file.lastSequenceNumber()));
+    }
+
+    /** Iceberg's {@code rewrite_table_path} changes a file's paths and keeps its time. */
+    private boolean differsFrom(LastChange file) {
+        return content == null
+                ? digest != file.digest
+                : !content.equals(file.content) || (digest != file.digest && atMillis != file.atMillis);
+    }
+
+    private static long contentOf(TableMetadata definition, Map<String, SnapshotRef> refs, long lastSequenceNumber) {
+        ObjectNode json = JsonUtil.mapper().valueToTree(Map.of("properties", definition.properties()));
+        WindowProperties.removeFrom(json, null);
+        Map<String, JsonNode> properties = new TreeMap<>();
+        json.path("properties").forEachEntry(properties::put);
+        properties.keySet().removeIf(name -> name.startsWith("write.") && name.endsWith(".path"));
+        return hash(
+                definition, Maps.transformValues(refs, SnapshotRefParser::toJson), lastSequenceNumber, "", properties);
     }
 
     private static long digestOf(TableMetadata definition, Map<String, SnapshotRef> refs, long lastSequenceNumber) {
         // A window adds these to its files.
         Map<String, String> properties = Maps.filterKeys(
                 definition.properties(), name -> !name.startsWith("waybill.history.") && !name.equals("gc.enabled"));
+        Map<String, Long> heads = Maps.transformValues(refs, SnapshotRef::snapshotId);
+        return hash(definition, heads, lastSequenceNumber, definition.location(), properties);
+    }
+
+    private static long hash(
+            TableMetadata definition,
+            Map<String, ?> refs,
+            long lastSequenceNumber,
+            String location,
+            Map<String, ?> properties) {
         List<Object> parts = List.of(
-                new TreeMap<>(Maps.transformValues(refs, SnapshotRef::snapshotId)),
+                new TreeMap<>(refs),
                 lastSequenceNumber,
                 definition.formatVersion(),
-                definition.location(),
+                location,
                 definition.currentSchemaId(),
                 definition.defaultSpecId(),
                 definition.defaultSortOrderId(),
