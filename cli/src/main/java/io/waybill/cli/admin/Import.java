@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.iceberg.HasTableOperations;
@@ -43,13 +44,20 @@ final class Import {
     private final Map<TableIdentifier, Supplier<Result>> tables = new LinkedHashMap<>();
     private final Map<Result, Integer> counts = new EnumMap<>(Result.class);
     private final Renamed renamed;
+    private final BiConsumer<Namespace, TableMetadata> requireRetention;
     private boolean namespaceFailed;
     private int done;
     private long reportedNanos = System.nanoTime();
 
-    Import(RESTCatalog source, RESTCatalog target, PrintWriter out, PrintWriter err) {
+    Import(
+            RESTCatalog source,
+            RESTCatalog target,
+            BiConsumer<Namespace, TableMetadata> requireRetention,
+            PrintWriter out,
+            PrintWriter err) {
         this.source = source;
         this.target = target;
+        this.requireRetention = requireRetention;
         this.out = out;
         this.err = err;
         this.renamed = new Renamed(source, target);
@@ -137,6 +145,7 @@ final class Import {
             Copies.require(original, metadataOf(target.loadTable(copy)));
             return Result.ALREADY_THERE;
         }
+        requireRetention.accept(name.namespace(), original);
         target.registerTable(name, original.metadataFileLocation());
         return Result.IMPORTED;
     }

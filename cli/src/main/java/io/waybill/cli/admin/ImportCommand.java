@@ -1,22 +1,36 @@
 package io.waybill.cli.admin;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
 import io.waybill.cli.Terminal;
 import io.waybill.client.WaybillCatalog;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.RESTException;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
+import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTCatalog;
+import org.apache.iceberg.rest.RESTClient;
+import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.rest.auth.AuthManager;
+import org.apache.iceberg.rest.auth.AuthManagers;
+import org.apache.iceberg.rest.auth.AuthSession;
+import org.apache.iceberg.rest.responses.GetNamespaceResponse;
+import org.apache.iceberg.util.JsonUtil;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -32,6 +46,8 @@ import picocli.CommandLine.Spec;
             "Stop that catalog's writers first."
         })
 public final class ImportCommand implements Callable<Integer> {
+    private static final Set<Integer> TRY_LATER = Set.of(408, 429, 502, 503, 504);
+
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -63,13 +79,57 @@ public final class ImportCommand implements Callable<Integer> {
                 RESTCatalog to = new WaybillCatalog()) {
             connect(from, source.toString(), sourceProperties);
             connect(to, target, login.clientProperties());
-            var work = new Import(from, to, out, spec.commandLine().getErr());
+            var before = new InheritedRetention(from, () -> propertiesOfSource(from.properties()));
+            var after = new InheritedRetention(to, this::propertiesOfTarget);
+            var work = new Import(
+                    from,
+                    to,
+                    (place, table) -> before.requireKeptBy(after, place, table),
+                    out,
+                    spec.commandLine().getErr());
             List<String> levels = namespace.isEmpty() ? List.of() : Names.levels(namespace);
             return work.run(Namespace.of(levels.toArray(String[]::new))) ? ExitCode.OK : ExitCode.SOFTWARE;
         } catch (RESTException | NoSuchNamespaceException e) {
             throw new Failure(
                     "The import stopped, and can be run again: " + Terminal.safe(String.valueOf(e.getMessage())), e);
         }
+    }
+
+    /** Only a source that is Waybill has any. Another answers this route as it pleases. */
+    private static Map<String, String> propertiesOfSource(Map<String, String> settings) {
+        try (AuthManager auth = AuthManagers.loadAuthManager("import", settings);
+                RESTClient http = HTTPClient.builder(settings)
+                        .uri(settings.get(CatalogProperties.URI))
+                        .withHeaders(RESTUtil.configHeaders(settings))
+                        .build();
+                AuthSession session = auth.catalogSession(http, settings)) {
+            GetNamespaceResponse reply = http.withAuthSession(session)
+                    .get("v1/catalog", GetNamespaceResponse.class, Map.of(), error -> {
+                        throw TRY_LATER.contains(error.code())
+                                ? new Failure("Cannot read the source's catalog properties: " + error.message())
+                                : new UnsupportedOperationException();
+                    });
+            return reply == null ? Map.of() : reply.properties();
+        } catch (UnsupportedOperationException _) {
+            return Map.of();
+        } catch (RESTException e) {
+            if (e.getCause() instanceof JsonProcessingException) {
+                return Map.of();
+            }
+            throw e;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Map<String, String> propertiesOfTarget() {
+        List<URI> nodes = Splitter.on(',')
+                .trimResults()
+                .splitToStream(target)
+                .map(URI::create)
+                .toList();
+        NodeClient client = login.apply(new NodeClient(nodes, Duration.ofSeconds(30)));
+        return JsonUtil.getStringMap("properties", client.get("/v1/catalog"));
     }
 
     private static void connect(RESTCatalog catalog, String uri, Map<String, String> given) {

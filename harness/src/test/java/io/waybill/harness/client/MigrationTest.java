@@ -43,6 +43,8 @@ import org.apache.iceberg.view.ViewMetadataParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moving in from another REST catalog, which here is a map of paths to answers, and moving out again. */
 class MigrationTest extends OnACluster {
@@ -257,6 +259,28 @@ class MigrationTest extends OnACluster {
         source.put(eu + "/views/heavy", loaded(metadata.location() + "/2.json", ViewMetadataParser.toJson(changed)));
         assertThat(runImport("--namespace", top + ".eu")).isEqualTo(1);
         assertThat(output).contains("heavy: The source has changes");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTableWaitsForTheRetentionThatItInherited(boolean fromTheCatalog) {
+        TableIdentifier depots = TableIdentifier.of(top, "eu", "depots");
+        table(depots, empty());
+        source.put(fromTheCatalog ? "/v1/catalog" : path(List.of(top)), """
+                {"namespace": [], "properties": {"gc.enabled": "false", "history.expire.min-snapshots-to-keep": "9", "a": "b"}}""");
+        stock.createNamespace(Namespace.of(top), Map.of("history.expire.min-snapshots-to-keep", "2"));
+
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isEqualTo(1);
+        assertThat(output).contains("gc.enabled=false, history.expire.min-snapshots-to-keep=9");
+        assertThat(stock.tableExists(depots)).isFalse();
+
+        stock.setProperties(Namespace.of(top), Map.of("gc.enabled", "false"));
+        change(
+                depots,
+                table -> table.updateProperties()
+                        .set("history.expire.min-snapshots-to-keep", "5")
+                        .commit());
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();
     }
 
     @Test
