@@ -194,19 +194,7 @@ class LossyRegisterTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "rollback",
-                "tag",
-                "column",
-                "staged",
-                "property",
-                "gc",
-                "retention",
-                "window",
-                "location",
-                "path"
-            })
+    @ValueSource(strings = {"rollback", "tag", "column", "staged", "property", "gc", "retention", "window"})
     void aFileThatLacksACommitOfAnyKindIsRefused(String kind) {
         append(2);
         String earlier = currentFile();
@@ -222,12 +210,6 @@ class LossyRegisterTest extends OnOneTable {
             case "retention" ->
                 table.manageSnapshots().setMinSnapshotsToKeep("main", 100).commit();
             case "window" -> setWindow(5);
-            case "location" ->
-                table.updateLocation().setLocation(table.location() + "-moved").commit();
-            case "path" ->
-                table.updateProperties()
-                        .set("write.data.path", table.location() + "/new")
-                        .commit();
             default -> table.updateProperties().set("owner", "freight").commit();
         }
         String last = unregisterTheTable();
@@ -237,6 +219,23 @@ class LossyRegisterTest extends OnOneTable {
         assertRefused(register(NAME.name(), earlier), STALE);
 
         assertThat(register(NAME.name(), last).status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatLacksALaterChangeOfPathsIsRefused(boolean ofData) {
+        append(1);
+        String earlier = currentFile();
+        catalog.advance(Duration.ofMinutes(1));
+        if (ofData) {
+            table.updateProperties()
+                    .set("write.data.path", table.location() + "/new")
+                    .commit();
+        } else {
+            table.updateLocation().setLocation(table.location() + "-moved").commit();
+        }
+
+        assertRefused(register(NAME.name(), earlier), STALE);
     }
 
     /** Iceberg's {@code rewrite_table_path} changes the paths in a file, and keeps its time. */

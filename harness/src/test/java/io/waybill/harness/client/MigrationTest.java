@@ -268,13 +268,13 @@ class MigrationTest extends OnACluster {
         table(depots, empty());
         source.put(fromTheCatalog ? "/v1/catalog" : path(List.of(top)), """
                 {"namespace": [], "properties": {"gc.enabled": "false", "history.expire.min-snapshots-to-keep": "9", "a": "b"}}""");
-        stock.createNamespace(Namespace.of(top), Map.of("history.expire.min-snapshots-to-keep", "2"));
+        stock.createNamespace(Namespace.of(top), new HashMap<>(Map.of("history.expire.min-snapshots-to-keep", "2")));
 
         assertThat(runImport("--namespace", top + ".eu")).as(output).isEqualTo(1);
         assertThat(output).contains("gc.enabled=false, history.expire.min-snapshots-to-keep=9");
         assertThat(stock.tableExists(depots)).isFalse();
 
-        stock.setProperties(Namespace.of(top), Map.of("gc.enabled", "false"));
+        stock.setProperties(Namespace.of(top), new HashMap<>(Map.of("gc.enabled", "false")));
         change(
                 depots,
                 table -> table.updateProperties()
