@@ -237,8 +237,8 @@ public final class Import implements Change {
     /** What its writer sent, by which a resend is known. That is not its list if the catalog wrote the list. */
     private static long sourceOf(SnapshotInfo snapshot, List<Lineage> originals) {
         return originals.stream()
-                .filter(original -> original.snapshot(snapshot.id()) instanceof SnapshotInfo same
-                        && same.manifestList().equals(snapshot.manifestList()))
+                .filter(original -> Stream.ofNullable(original.snapshot(snapshot.id()))
+                        .anyMatch(same -> same.manifestList().equals(snapshot.manifestList())))
                 .flatMap(original -> Stream.ofNullable(original.landed(snapshot.id())))
                 .map(Lineage.Landed::source)
                 .findFirst()
