@@ -141,8 +141,8 @@ class JanitorTest {
         catalog.ledger.rows().scan(new byte[] {0}, new byte[] {-1}, (_, _) -> rows.incrementAndGet() > 0);
         assertThat(rows)
                 .as(
-                        "the namespace, the feed's position, and two rows each for the cluster's format and the index of directories")
-                .hasValue(6);
+                        "the namespace, the feed's position, two rows for the cluster's format and three for the index of directories")
+                .hasValue(7);
     }
 
     @Test

@@ -8,6 +8,9 @@ import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.Command;
 import io.waybill.tables.cleanup.Expiry;
 import io.waybill.tables.cleanup.Retention;
+import io.waybill.tables.files.Parallel;
+import io.waybill.tables.files.Uploads;
+import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
 import io.waybill.tables.state.Grace;
@@ -210,7 +213,9 @@ class LongHistoryUpkeepTest extends OnOneTable {
     private void change(Consumer<Draft> change) {
         Draft draft = draft();
         change.accept(draft);
-        draft.finish(false, null);
+        var warehouse =
+                new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Runnable::run), () -> true);
+        draft.finish(false, new Uploads(warehouse));
         catalog.ledger
                 .propose(new Command(
                         null,

@@ -49,8 +49,7 @@ final class CheckpointSchedule {
         noteNewMembers();
         long bytes = appliedBytes.getAsLong() - takenAtBytes;
         long age = config.clock().nanoTime() - takenAt;
-        // One that is under way would end after the checks below, and the next would then drop more log than they
-        // allowed.
+        // If one ended after the checks below, the next would drop more log than they allowed.
         if (taking || (bytes < config.checkpointBytes() && age < INTERVAL.toNanos())) {
             return;
         }
