@@ -4,8 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.util.DefaultResourceRetriever;
 import io.waybill.server.http.Threads;
 import java.io.IOException;
 import java.net.URL;
@@ -14,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that an OIDC provider publishes, fetched when they are needed and at most once a second. */
@@ -85,13 +88,32 @@ final class ProviderKeys {
         }
         Known before = known;
         try {
-            JWKSet set = JWKSet.load(url, TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES);
-            known = new Known(set.toPublicJWKSet().getKeys(), now, null, now);
-        } catch (IOException | ParseException | RuntimeException e) {
+            String set = new DefaultResourceRetriever(TIMEOUT_MILLIS, TIMEOUT_MILLIS, MAX_BYTES)
+                    .retrieveResource(url)
+                    .getContent();
+            known = new Known(publicKeysIn(set), now, null, now);
+        } catch (IOException | RuntimeException e) {
             boolean usable = now - before.fetchedAtNanos() < MAX_OUTAGE.toNanos();
             known = new Known(
                     usable ? before.keys() : List.of(), before.fetchedAtNanos(), e.toString(), nanoTime.getAsLong());
         }
         return known;
+    }
+
+    private static List<JWK> publicKeysIn(String set) throws IOException {
+        JsonNode keys = JsonUtil.mapper().readTree(set).path("keys");
+        if (!keys.isArray()) {
+            throw new IOException("Its answer is no key set");
+        }
+        return keys.valueStream().flatMap(ProviderKeys::publicKeyOf).toList();
+    }
+
+    /** A key that cannot be parsed is left out alone. Were the set given up for it, withdrawn keys would still count. */
+    private static Stream<JWK> publicKeyOf(JsonNode key) {
+        try {
+            return Stream.ofNullable(JWK.parse(key.toString()).toPublicJWK());
+        } catch (ParseException | RuntimeException _) {
+            return Stream.empty();
+        }
     }
 }

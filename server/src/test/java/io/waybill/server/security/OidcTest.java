@@ -59,6 +59,37 @@ class OidcTest {
         assertRefused(old, Rejection.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'kty': 'EC', 'use': 'enc', 'crv': 'BP-256', 'x': 'AQ', 'y': 'AQ'}",
+                "{'kty': 'RSA', 'use': 'sig', 'key_ops': ['verify', 'encrypt'], 'n': 'AQ', 'e': 'AQAB'}",
+                "{}",
+                "null",
+                "7"
+            })
+    void aKeyThatCannotBeParsedHidesNoChangeOfTheOthers(String odd) throws Exception {
+        String withdrawn = sign(publish("Ed25519"), "EdDSA", "JWT");
+        principalOf(withdrawn);
+        String current = sign(publish("Ed25519"), "EdDSA", "JWT");
+        Files.writeString(published, Files.readString(published).replace("[", "[" + odd.replace('\'', '"') + ","));
+        pass(ProviderKeys.MAX_AGE);
+
+        assertRefused(withdrawn, Rejection.class);
+        assertThat(principalOf(current)).isEqualTo("oidc:ana");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"<html>Back in a moment</html>", "{\"error\": \"busy\"}", "null"})
+    void anAnswerThatIsNoKeySetIsAnOutage(String answer) throws Exception {
+        String token = sign(publish("Ed25519"), "EdDSA", "JWT");
+        principalOf(token);
+        Files.writeString(published, answer);
+        pass(ProviderKeys.MAX_AGE);
+
+        assertThat(principalOf(token)).isEqualTo("oidc:ana");
+    }
+
     @Test
     void whileTheProviderIsDownKnownKeysCountForAWhileAndNoTokenIsCalledFalse() throws Exception {
         String known = sign(publish("Ed25519"), "EdDSA", "JWT");
