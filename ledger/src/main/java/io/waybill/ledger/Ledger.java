@@ -50,6 +50,14 @@ public interface Ledger {
     }
 
     /**
+     * This node's estimate of what {@link #now} would be if the log still moved. It is for what must end on time without
+     * a majority too. Nothing that is stored may be dated by it, since it can step back.
+     */
+    default long presentMillis() {
+        return now();
+    }
+
+    /**
      * How far {@link #now} is behind a time that may be the true one, or 0 unless that is over five minutes. After
      * {@link #sync} it means that the ledger has stood still, or holds a jump back on which the clocks do not agree. A wait that
      * begins then is shorter by this much once the time catches up.

@@ -173,6 +173,11 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     @Override
+    public long presentMillis() {
+        return Math.max(now(), replication.clock.estimate());
+    }
+
+    @Override
     public long possibleLagMillis() {
         return replication.clock.possibleLagOf(now());
     }

@@ -161,6 +161,20 @@ class LedgerClockTest {
     }
 
     @Test
+    void itsEstimateGoesOnWithoutAMajorityAndThroughAPause() {
+        run(10, 0, 0, 0);
+        run(1000, 0);
+        assertThat(clock.estimate()).isBetween(trueTime - 100, trueTime);
+
+        nanos += Duration.ofDays(1).toNanos();
+        trueTime += DAY;
+        for (int survey = 0; survey < 10; survey++) {
+            run(1, 0, 0);
+            assertThat(clock.estimate()).isBetween(trueTime - 100, trueTime);
+        }
+    }
+
+    @Test
     @ExpectedToFail(
             value = "Clocks that all agree pass for right, so a key that is decided meanwhile is dated in the past",
             withExceptions = AssertionError.class)

@@ -40,10 +40,8 @@ public final class TokenAccess implements AccessControl {
             @Nullable Oidc oidc) {
         this.ledger = ledger;
         this.rules = new RuleBook(ledger, notices);
-        this.gate = new TokenGate(
-                new Tokens(adminSecret, tokenLifetime, () -> ledger.standstillMillis() + ledger.now(), oidc),
-                rules,
-                hasLeader);
+        this.gate =
+                new TokenGate(new Tokens(adminSecret, tokenLifetime, ledger::presentMillis, oidc), rules, hasLeader);
     }
 
     public Grants grants() {

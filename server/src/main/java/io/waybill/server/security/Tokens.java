@@ -98,12 +98,13 @@ final class Tokens {
     }
 
     Issued issue(Rules rules, String principal) {
+        return new Issued(sign(claims(rules, principal, now(rules) + lifetime.toMillis())), lifetime);
+    }
+
+    /** A node that cannot trust its rules may have the time of an empty or old disk too, so its own clock counts. */
+    private long now(Rules rules) {
         long now = nowMillis.getAsLong();
-        if (rules.equals(RuleBook.ONLY_ADMIN)) {
-            // The ledger's time is then that of an empty or old disk, so every other node would find the token expired.
-            now = Math.max(now, System.currentTimeMillis());
-        }
-        return new Issued(sign(claims(rules, principal, now + lifetime.toMillis())), lifetime);
+        return rules.equals(RuleBook.ONLY_ADMIN) ? Math.max(now, System.currentTimeMillis()) : now;
     }
 
     /**
@@ -112,7 +113,7 @@ final class Tokens {
      */
     Issued exchange(Rules rules, Bearer bearer) {
         String principal = requireValid(rules, bearer).name();
-        long now = nowMillis.getAsLong();
+        long now = now(rules);
         long end = Math.min(now, bearer.dueAtMillis()) + lifetime.toMillis();
         return new Issued(
                 sign(claims(rules, principal, bearer.dueAtMillis()).claim(END_CLAIM, end)),
@@ -158,7 +159,7 @@ final class Tokens {
 
     /** Returns the principal, if the token holds now. */
     Principal requireValid(Rules rules, Bearer bearer) {
-        long now = nowMillis.getAsLong();
+        long now = now(rules);
         if (now >= bearer.expiresAtMillis() || now < bearer.notBeforeMillis()) {
             throw refusal(now < bearer.notBeforeMillis() ? "The token is not valid yet" : "The token has expired");
         }

@@ -46,6 +46,7 @@ class EndedAccessTest {
             Reflection.newProxy(Ledger.class, (_, method, arguments) -> switch (method.getName()) {
                 case "now" -> now.get();
                 case "standstillMillis" -> standstill.get();
+                case "presentMillis" -> now.get() + standstill.get();
                 case "sync" ->
                     alone ? CompletableFuture.failedFuture(new UnavailableException("No majority")) : rows.sync();
                 default -> method.invoke(rows, arguments);
@@ -124,6 +125,19 @@ class EndedAccessTest {
 
         now.set(System.currentTimeMillis() + LIFETIME.toMillis());
         assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(401);
+    }
+
+    @Test
+    void aNodeThatStartsWithoutAMajorityAdmitsNoTokenThatEndedWhileItWasDown() {
+        now.addAndGet(-2 * LIFETIME.toMillis());
+        new RuleEditor(ledger, new RuleBook(ledger, storage)).add(ADMIN, "ops", Tokens.hash("secret"));
+        String token = tokenOf(logIn("admin", SECRET));
+        alone = true;
+        access = new TokenAccess(ledger, storage, () -> false, SECRET, LIFETIME, null);
+
+        assertThat(call("GET /metrics", Access.READER, token, () -> {})).isEqualTo(503);
+        assertThat(call("GET /metrics", Access.READER, tokenOf(logIn("admin", SECRET)), () -> {}))
+                .isEqualTo(204);
     }
 
     @Test

@@ -56,6 +56,11 @@ class ForwardingLedger implements Ledger {
     }
 
     @Override
+    public long presentMillis() {
+        return real.presentMillis();
+    }
+
+    @Override
     public long possibleLagMillis() {
         return real.possibleLagMillis();
     }

@@ -1,5 +1,6 @@
 package io.waybill.ledger.raft.guard;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -67,6 +68,11 @@ public final class LedgerClock {
     /** For requests, which should not queue for this clock. The node's chores read it many times a second. */
     private volatile long lastRead;
 
+    /** The monotonic time that this clock has sat out, paused or without a majority, and has yet to make up. */
+    private long missedNanos;
+
+    private volatile long lastEstimate;
+
     public LedgerClock(LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
         this.readAt = nanoTime.getAsLong();
@@ -105,6 +111,11 @@ public final class LedgerClock {
         return standstill > HARMLESS_STANDSTILL_MILLIS ? standstill : 0;
     }
 
+    /** See {@link io.waybill.ledger.Ledger#presentMillis}. */
+    public long estimate() {
+        return lastEstimate;
+    }
+
     /** See {@link io.waybill.ledger.Ledger#possibleLagMillis}. */
     public long possibleLagOf(long time) {
         long lag = latestCredible - time;
@@ -116,12 +127,14 @@ public final class LedgerClock {
         long ran = Math.clamp(nanos - readAt, 0, MAX_COAST_NANOS);
         runningNanos.addAndGet(ran);
         millis += rate * NANOSECONDS.toMicros(ran) / 1000;
+        missedNanos += Math.max(0, nanos - readAt) - (rate == 0 ? 0 : ran);
         if (nanos - readAt > MAX_COAST_NANOS) {
             set = false;
             wasPaused = true;
         }
         readAt = nanos;
         lastRead = (long) millis;
+        lastEstimate = lastRead + NANOSECONDS.toMillis(missedNanos);
         return lastRead;
     }
 
@@ -210,6 +223,7 @@ public final class LedgerClock {
         if (lastPassed != 0) {
             if (!doubted) {
                 jumpTo(allowedBy(referee, Math.min(passed, lastPassed)));
+                missedNanos = 0;
             }
             confirmed |= countNear(now(), sorted) >= majority;
             set = true;
@@ -226,8 +240,10 @@ public final class LedgerClock {
     }
 
     private void jumpTo(long time) {
-        if (time > now()) {
+        long jump = time - now();
+        if (jump > 0) {
             millis = (double) time;
+            missedNanos = Math.max(0, missedNanos - MILLISECONDS.toNanos(jump));
         }
     }
 
