@@ -14,12 +14,18 @@ import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes and reads a byte in the warehouse once a second, so that a node knows whether it can without any traffic. */
+/** Writes and reads a file in the warehouse once a second, so that a node knows whether it can without any traffic. */
 public final class StorageProbe implements MeterBinder, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StorageProbe.class);
 
     /** It goes round so many names, since some stores refuse a name's 10,001st version. */
     private static final int NAMES = 32;
+
+    /** More than a jumbo frame holds, since a path with a wrong MTU carries small requests and loses those of commits. */
+    private static final int LARGE_BYTES = 10_000;
+
+    /** The others have one byte, since a bucket may keep every version. */
+    private static final int LARGE_EVERY = 8;
 
     /** Every node's first probe. Nodes compare their times for reading it, and one part of storage can be slow alone. */
     private static final String COMMON = "probes/common";
@@ -79,9 +85,12 @@ public final class StorageProbe implements MeterBinder, AutoCloseable {
 
     private void probe() {
         long start = System.nanoTime();
-        String name = name(probes++);
+        // After a failure all are large, or a small one would end the silence.
+        boolean large = failing || probes % LARGE_EVERY == 1;
+        // A name has one content, since a drill's node may share this one's id.
+        String name = name(probes++) + (large ? "-large" : "");
         try {
-            byte[] written = new byte[1];
+            byte[] written = new byte[large ? LARGE_BYTES : 1];
             storage.write(name, written);
             checkState(Arrays.equals(storage.read(name), written), "It did not return the probe that was written");
             succeededAt = System.nanoTime();

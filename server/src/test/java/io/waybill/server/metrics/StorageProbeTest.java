@@ -9,10 +9,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class StorageProbeTest {
+    private static final int JUMBO_FRAME_BYTES = 9216;
+
     @Test
     void aGatewaysPageIsNoSignOfStorage() throws InterruptedException {
         CountDownLatch probes = new CountDownLatch(3);
@@ -24,6 +28,22 @@ class StorageProbeTest {
             probe.start();
             assertThat(probes.await(1, MINUTES)).isTrue();
             // Two pauses of a second lie between three probes.
+            assertThat(probe.silence()).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
+        }
+    }
+
+    @Test
+    void smallRequestsDoNotHideThatLargeOnesFail() throws InterruptedException {
+        Semaphore lost = new Semaphore(0);
+        MarkStore narrow = new Answering(_ -> new byte[1], written -> {
+            if (written.length > JUMBO_FRAME_BYTES) {
+                lost.release();
+                throw new IllegalStateException("Timed out");
+            }
+        });
+        try (StorageProbe probe = new StorageProbe(narrow, "n1")) {
+            probe.start();
+            assertThat(lost.tryAcquire(3, 1, MINUTES)).isTrue();
             assertThat(probe.silence()).isGreaterThanOrEqualTo(Duration.ofSeconds(2));
         }
     }
@@ -44,14 +64,20 @@ class StorageProbeTest {
     }
 
     /** Storage that keeps nothing, and answers reads as it is told. */
-    private record Answering(Function<String, byte[]> answers) implements MarkStore {
+    private record Answering(Function<String, byte[]> answers, Consumer<byte[]> writes) implements MarkStore {
+        Answering(Function<String, byte[]> answers) {
+            this(answers, _ -> {});
+        }
+
         @Override
         public byte[] read(String name) {
             return answers.apply(name);
         }
 
         @Override
-        public void write(String name, byte[] mark) {}
+        public void write(String name, byte[] mark) {
+            writes.accept(mark);
+        }
 
         @Override
         public void delete(String name) {}
