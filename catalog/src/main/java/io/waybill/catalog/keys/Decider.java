@@ -113,12 +113,14 @@ public final class Decider {
         UUID own = keyFor(caller, fingerprint, snapshotMillis);
         // The fence is read before the stored key is chosen.
         List<Condition> basis = basisOf(caller, own);
+        boolean isSpare = own.equals(caller.spareKey());
         Ticket ticket = new Ticket(
                 stored(own, caller.principal()),
                 fingerprint.high(),
                 basis,
                 caller.principal().name(),
-                null);
+                null,
+                isSpare ? new KeylessSending(own, fingerprint, ledger.rows()) : null);
         CompletableFuture<Void> mine = new CompletableFuture<>();
         if (running.putIfAbsent(ticket.key(), mine) != null) {
             awaitTwins(ticket.key(), mine);
@@ -128,7 +130,7 @@ public final class Decider {
             if (record != null) {
                 return ticket.replay(record);
             }
-            requireAgreedTime(own.equals(caller.spareKey()) ? null : Keys.mintedAtMillis(own));
+            requireAgreedTime(isSpare ? null : Keys.mintedAtMillis(own));
             return admit(ticket, caller.key() != null, work, refuse);
         } finally {
             running.remove(ticket.key());

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
+import io.waybill.catalog.keys.KeylessSending;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.LeftGrants;
@@ -235,6 +236,7 @@ final class Attempt {
         drafts.values().forEach(draft -> draft.readClock(platform.currentTimeMillis()));
         targets.forEach(target -> Optional.ofNullable(drafts.get(target.lane()))
                 .ifPresent(draft -> draft.findWindowBy(target.windows(ledger.rows()))));
+        KeylessSending keyless = keylessAppend();
         try {
             Refusal foregone = commit.refusal();
             if (foregone != null) {
@@ -269,7 +271,7 @@ final class Attempt {
             tips.forEach(
                     (lane, tip) -> transaction.edit(secondNames.admit(tip.table(), requireNonNull(drafts.get(lane)))));
             drafts.values().forEach(DoomedFiles::requireNoneIn);
-            if (inFlight.isForfeited(commit)) {
+            if (inFlight.isForfeited(commit) || (keyless != null && keyless.isForfeited(transaction))) {
                 throw Refusal.cannotTell(
                         "Another request with some of the same files has just been refused, and its sender may delete them");
             }
@@ -296,9 +298,22 @@ final class Attempt {
             made.clear();
             transaction.discardEdits();
             Refusal safe = safeToActOn(refusal, drafts);
+            if (keyless != null && safe.invitesCleanUp()) {
+                keyless.forfeitOthers(transaction, ledger.now());
+            }
             lostRace = safe.isLostRace();
             return Decision.fresh(Outcome.refused(safe));
         }
+    }
+
+    /** Other keyless commits add no files, and two that are alike may well come from different senders. */
+    private @Nullable KeylessSending keylessAppend() {
+        KeylessSending sending = commit.ticket().keyless();
+        return sending == null
+                        || targets.stream()
+                                .allMatch(it -> it.change().additions().isEmpty())
+                ? null
+                : sending;
     }
 
     private void takeNames(Map<Lane, TableState> made) {
