@@ -37,8 +37,11 @@ record RefusalChecker(World world, Truth truth) {
             SAVED.check(hasLanded(attempt), "%s has not landed, and got %s", attempt, message);
         }
         if (answer.status() == 422 && attempt.goal.run != null) {
-
-            PROGRESS.check(!isPlainRerun(attempt), "%s should be done or land again, and got %s", attempt, message);
+            PROGRESS.check(
+                    !isPlainRerun(attempt) || (message.contains("the table was replaced") && isReplaced(attempt)),
+                    "%s should be done or land again, and got %s",
+                    attempt,
+                    message);
         }
     }
 
@@ -105,11 +108,8 @@ record RefusalChecker(World world, Truth truth) {
         }
         long id = landings.getFirst().version().id();
         Run run = attempt.goal.run;
-        boolean cameInOrder = world.runs.stream()
-                .filter(other -> other.kind == run.kind && other.name.equals(run.name) && other.number > run.number)
-                .noneMatch(other -> other.goal.landings.stream()
-                        .anyMatch(it -> it.version().id() == id
-                                && it.index() < landings.getFirst().index()));
+        boolean cameInOrder = laterRuns(run, id)
+                .noneMatch(it -> it.index() < landings.getFirst().index());
         return cameInOrder
                 && world.scheduler.millis()
                                 - Math.min(
@@ -125,5 +125,32 @@ record RefusalChecker(World world, Truth truth) {
                 && truth.since(attempt.madeAt).stream()
                         .allMatch(
                                 state -> state.tables().get(write.base().name()).hasBranch(write.plan().branch));
+    }
+
+    /**
+     * Whether a plain rerun's branch descends from a replace that came after all of the run's landings, and a later run
+     * landed with that replace or after it. A rollback is no such reason.
+     */
+    private boolean isReplaced(Attempt attempt) {
+        Attempt.Landing last = attempt.goal.landings.getLast();
+        Intent.Write write = attempt.writes().getFirst();
+        return world.attempts.stream()
+                .filter(other -> other.landing != null && other.landing.index() > last.index())
+                .filter(other -> other.writes().stream().anyMatch(it -> it.plan().restarts && it.plan().start == null))
+                .map(other -> other.landing)
+                .filter(replace ->
+                        laterRuns(attempt.goal.run, last.version().id()).anyMatch(it -> it.index() >= replace.index()))
+                .flatMap(replace -> replace.snapshotIds().stream())
+                .anyMatch(id -> truth.since(attempt.madeAt).stream()
+                        .map(state -> state.tables().get(write.base().name()).head(write.plan().branch))
+                        .anyMatch(head -> world.history.descends(head, id)));
+    }
+
+    /** Where higher numbers of the same writer or query have landed in a table. */
+    private Stream<Attempt.Landing> laterRuns(Run run, long tableId) {
+        return world.runs.stream()
+                .filter(other -> other.kind == run.kind && other.name.equals(run.name) && other.number > run.number)
+                .flatMap(other -> other.goal.landings.stream())
+                .filter(it -> it.version().id() == tableId);
     }
 }
