@@ -14,6 +14,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
 import io.waybill.server.api.IcebergApi;
 import io.waybill.server.http.Acceptor;
+import io.waybill.server.http.Gate;
 import io.waybill.server.http.Listener;
 import io.waybill.server.http.Route;
 import io.waybill.server.routing.Admission;
@@ -66,6 +67,7 @@ final class FakeNode implements Messenger, AutoCloseable {
     volatile boolean busy;
     private volatile boolean silent;
     volatile Function<Request, Reply> catalog;
+    volatile Gate gate = new OpenGate(List.of());
     volatile boolean hasLeader = true;
     /** Each read from the ledger then succeeds only once it has been given up for the next. */
     volatile boolean behind;
@@ -113,7 +115,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                         null)
                 .routes());
         routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));
-        int port = new Listener(routes, new OpenGate(List.of()), limits)
+        int port = new Listener(routes, (route, call) -> gate.admit(route, call), limits)
                 .listen(vertx, new HttpServerOptions().setHost("127.0.0.1").setPort(0));
         uri = URI.create("http://127.0.0.1:" + port);
         liveness.start();

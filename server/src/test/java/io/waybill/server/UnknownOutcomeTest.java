@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.catalog.Reply;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,5 +35,25 @@ class UnknownOutcomeTest {
 
         assertThat(reply.statusCode()).isEqualTo(status);
         assertThat(reply.body()).asString(UTF_8).contains("No majority", "\"code\":" + status);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            PyIceberg 0.11.1,      X-No-Key,        t,        504
+            Apache Iceberg 1.10.1, X-No-Key,        t,        504
+            Apache Iceberg 1.12.0, Idempotency-Key, t,        503
+            PyIceberg 0.11.1,      Idempotency-Key, t/append, 503
+            """)
+    void soDoesOneWhoseSenderCannotBeChecked(String library, String header, String path, int status) {
+        node.gate = (_, _) -> {
+            throw new UnavailableException("No majority");
+        };
+        String[] headers = {"X-Client-Version", library, header, "any"};
+
+        var reply = node.start("POST", "/v1/namespaces/db/tables/" + path, "{}".getBytes(UTF_8), headers)
+                .join();
+
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.body()).asString(UTF_8).contains("No majority");
     }
 }

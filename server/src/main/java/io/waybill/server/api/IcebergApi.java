@@ -141,13 +141,13 @@ public final class IcebergApi {
 
     private Route route(String endpoint, Operation operation) {
         Access access = operation.mutates() ? Access.WRITER : Access.READER;
-        return Route.async(endpoint, access, call -> {
-            CompletableFuture<Reply> reply = spareKey(operation, call).thenCompose(key -> {
-                Request request = request(operation, call, key);
-                return delegation == null ? catalog.handle(request) : delegation.handle(call, request, catalog);
-            });
-            return operation == Operation.COMMIT_TABLE ? UnknownOutcome.inSendersTerms(reply, call) : reply;
-        });
+        return Route.async(
+                endpoint,
+                access,
+                call -> spareKey(operation, call).thenCompose(key -> {
+                    Request request = request(operation, call, key);
+                    return delegation == null ? catalog.handle(request) : delegation.handle(call, request, catalog);
+                }));
     }
 
     /** Minting may wait for the ledger, and a node that is catching up should forward what it can meanwhile. */

@@ -85,7 +85,7 @@ final class Exchange {
                 if (cause == null) {
                     orReject(() -> receive(route, head.by(principal)));
                 } else {
-                    reject(failure(route, cause));
+                    reject(UnknownOutcome.inSendersTerms(route, head).apply(failure(route, cause)));
                 }
                 request.resume();
             }));
@@ -157,12 +157,19 @@ final class Exchange {
         });
         body.add(piece.getBytes());
         piece = Buffer.buffer(0);
-        boolean isRead = request.method().equals(HttpMethod.GET);
         var _ = completedFuture(head)
-                .thenComposeAsync(_ -> route.handler().apply(head.with(takeBody())), Threads.forSize(received))
+                .thenComposeAsync(_ -> answer(route, head.with(takeBody())), Threads.forSize(received))
+                .exceptionally(cause -> failure(route, cause))
+                .thenAccept(reply -> loop.runOnContext(_ -> new ReplyWriter(request, reply).send(share::release)));
+    }
+
+    private CompletableFuture<Reply> answer(Route route, Call call) {
+        boolean isRead = request.method().equals(HttpMethod.GET);
+        return completedFuture(call)
+                .thenCompose(route.handler())
                 .exceptionally(cause -> failure(route, cause))
                 .thenApply(reply -> share.admit(reply, isRead))
-                .thenAccept(reply -> loop.runOnContext(_ -> new ReplyWriter(request, reply).send(share::release)));
+                .thenApply(UnknownOutcome.inSendersTerms(route, call));
     }
 
     private byte[] takeBody() {
