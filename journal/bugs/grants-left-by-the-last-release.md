@@ -8,7 +8,7 @@ The old grant's holder loads and changes that table. If the drop comes after the
 **Cause.** `LeftGrants` ends only the grants that a drop has marked. 60f72f1d marks none, for a table or view either.
 
 **Fix.** The rule is turned round. Every grant on a free name counts as left, unless it was set while the name was free, which now writes a *promise*.
-An unmarked grant is taken to be for the table that last had the name, so an undrop keeps it. While a node of 60f72f1d is a member, a rename onto a name that such a node has just freed is a swap.
+An unmarked grant is taken to be for the table that last had the name, so an undrop keeps it. While a node of 60f72f1d is a member, unmarked grants [go with the name](grants-ended-during-an-upgrade.md).
 
 **Rejected.** Marking all such grants once after the upgrade. A create before that sweep would still inherit them.
 

@@ -15,7 +15,10 @@ import io.waybill.tables.state.FormatRow;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The version of the formats that every node writes, to the ledger and to its peers. It rises only when all members run
@@ -29,11 +32,13 @@ public final class ClusterFormat {
      */
     public static final long NEWEST = 3;
 
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
     private static final byte[] IN_FORCE = FormatRow.key();
 
     private final Ledger ledger;
     private final String self;
     private final long newest;
+    private final AtomicLong logged = new AtomicLong();
 
     public ClusterFormat(Ledger ledger, String self, long newest) {
         this.ledger = ledger;
@@ -44,6 +49,11 @@ public final class ClusterFormat {
     /** The format never falls, so rows that are out of date can only say too little. */
     public static long inForce(Rows rows) {
         return read(rows.get(IN_FORCE));
+    }
+
+    /** The answer becomes a condition of the transaction. */
+    public static long inForce(Transaction transaction) {
+        return read(transaction.get(IN_FORCE));
     }
 
     /** Whether format 2 or a later one is in force, so that no member runs a release up to 6335daf. */
@@ -79,6 +89,11 @@ public final class ClusterFormat {
 
     /** Records what this node knows, and raises the format to the newest that all of these members know. */
     public void negotiate(Set<String> members) {
+        long current = inForce(ledger.rows());
+        if (logged.getAndSet(current) != current) {
+            LOG.info("The cluster writes format {}", current);
+        }
+
         Transaction transaction = new Transaction(ledger.rows());
         long shared = members.stream()
                 .mapToLong(id -> read(transaction.get(knownBy(id))))

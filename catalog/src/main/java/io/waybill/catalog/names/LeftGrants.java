@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * for it, so no other gets the name while they last, unless it is swapped in.
  *
  * <p>Every grant on a free name counts as left, unless it was <em>promised</em> to the next of that name. Its mark says
- * only what it was for, and releases up to 60f72f1d wrote none.
+ * only what it was for, and releases up to 60f72f1d wrote none. They write no promise either, so while a member may run
+ * one, a grant without a mark goes with the name, as it does on that member.
  */
 public record LeftGrants(Transaction transaction, Name name) {
     /** On the reply by which the catalog hands a change back, so that its node ends the grants and sends it again. */
@@ -102,6 +103,9 @@ public record LeftGrants(Transaction transaction, Name name) {
         if (transaction.uncheckedRows().get(name.key()) == null) {
             transaction.put(promiseKey(holder), new byte[0]);
         }
+        if (!name.table.isEmpty() && transaction.uncheckedRows().get(name.grantKey(holder)) == null) {
+            LastUsers.strikeOff(transaction, name.ofTable(), holder);
+        }
     }
 
     /** A rename is the second half of a swap if it stays in its namespace, and its principal freed the name in the last day. */
@@ -117,15 +121,9 @@ public record LeftGrants(Transaction transaction, Name name) {
         }
     }
 
-    /** During an upgrade, a node that notes no principal may have served a swap's first half. */
     private boolean wasJustFreedBy(Caller caller) {
-        Rows rows = transaction.uncheckedRows();
-        byte[] note = rows.note(prefix(name).pack());
-        return note != null
-                ? Arrays.equals(note, rowOf(caller.principal().id()))
-                : ClusterFormat.inForce(rows) < ALL_MARK
-                        && !transaction.hasRowsUnder(prefix(name))
-                        && !FormerName.of(rows, name.ofTable()).isEmpty();
+        byte[] note = transaction.uncheckedRows().note(prefix(name).pack());
+        return Arrays.equals(note, rowOf(caller.principal().id()));
     }
 
     /** Marks the name's grants, as it becomes free. The UUID is null only if the transaction is already stale. */
@@ -210,7 +208,8 @@ public record LeftGrants(Transaction transaction, Name name) {
         // A condition on the grant would pass for one that the change rests on.
         boolean isLeft = !transaction.exists(promiseKey(holder))
                 && !transaction.exists(name.key())
-                && transaction.uncheckedRows().get(name.grantKey(holder)) != null;
+                && transaction.uncheckedRows().get(name.grantKey(holder)) != null
+                && ClusterFormat.inForce(transaction) >= ALL_MARK;
         return isLeft ? new Mark(name, holder, lastUuid()) : null;
     }
 

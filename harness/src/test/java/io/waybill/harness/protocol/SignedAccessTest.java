@@ -33,7 +33,7 @@ class SignedAccessTest {
 
     private final String team = "team" + UUID.randomUUID().toString().substring(0, 8);
     private final String tables = "/v1/namespaces/" + team + "/tables";
-    private final Rest writer;
+    private Rest writer;
 
     SignedAccessTest() {
         succeed(admin.post("/v1/namespaces", "{\"namespace\": [\"%s\"]}".formatted(team)));
@@ -122,6 +122,23 @@ class SignedAccessTest {
     }
 
     @Test
+    void norDoesThatOfALaterPrincipalOfTheSameName() {
+        JsonNode loaded = create(writer);
+        waybill("grant", "set", team, "read", "--table", team + ".t");
+        succeed(admin.post(tables, Bodies.createTable("rebuilt", 1)));
+        rename("t", team, "old");
+        rename("rebuilt", team, "t");
+        succeed(admin.send("DELETE", "/v1/admin/principals/" + team, ""));
+
+        Rest.Answer added = succeed(admin.post("/v1/admin/principals", "{\"name\": \"%s\"}".formatted(team)));
+        writer = logIn(added.json().path("credential").asText());
+        waybill("grant", "set", team, "read", "--table", team + ".t");
+
+        succeed(writer.get(tables + "/t"));
+        assertThat(signs(loaded, fileIn(loaded))).isFalse();
+    }
+
+    @Test
     void aTablesOwnGrantDoesNotFollowItIntoAnotherNamespace() {
         JsonNode loaded = create(writer);
         waybill("grant", "set", team, "read", "--table", team + ".t");
@@ -166,6 +183,28 @@ class SignedAccessTest {
         succeed(writer.send("DELETE", tables + "/t", ""));
 
         assertThat(signs(loaded, fileIn(loaded))).isTrue();
+    }
+
+    @Test
+    void aPurgeGoesOnOnceAnotherTableHasTheName() {
+        JsonNode dropped = create(writer);
+        succeed(writer.send("DELETE", tables + "/t", ""));
+
+        create(admin);
+
+        assertThat(signs("DELETE", dropped, fileIn(dropped))).isTrue();
+    }
+
+    @Test
+    void aDroppedTableThatItsNamespaceManagedKeepsItsFilesWhenThatGoes() {
+        String namespace = "/v1/namespaces/" + team;
+        succeed(admin.post(namespace + "/properties", "{\"updates\": {\"waybill.managed\": \"true\"}}"));
+        JsonNode dropped = create(writer);
+        succeed(writer.send("DELETE", tables + "/t", ""));
+
+        succeed(admin.send("DELETE", namespace, ""));
+
+        assertThat(signs("DELETE", dropped, fileIn(dropped))).isFalse();
     }
 
     @Test

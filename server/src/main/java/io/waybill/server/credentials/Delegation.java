@@ -15,6 +15,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.names.LastUsers;
+import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.TableDirectories;
 import io.waybill.catalog.tables.TableReads;
 import io.waybill.ledger.Ledger;
@@ -146,8 +147,16 @@ public final class Delegation implements AutoCloseable {
     private CompletableFuture<Permit> permitToSign(Call call, TableIdentifier name) {
         String uuid = call.query().get(Permit.UUID);
         CompletableFuture<Permit> usual = permitByGrants(call, name);
-        return usual.exceptionallyCompose(failure ->
-                uuid != null && Throwables.getRootCause(failure) instanceof Refusal refusal
+        if (uuid == null) {
+            return usual;
+        }
+        return usual.thenApply(permit -> {
+                    if (permit.uuid() != null && !uuid.equals(permit.uuid())) {
+                        throw Names.noSuchTable(name);
+                    }
+                    return permit;
+                })
+                .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof Refusal refusal
                         ? permitToFinish(call.principal(), name, uuid, refusal.problem())
                                 .thenCompose(permit -> permit.map(CompletableFuture::completedFuture)
                                         .orElse(usual))
