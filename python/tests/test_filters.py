@@ -5,18 +5,20 @@ import operator
 import random
 import struct
 from ctypes import c_float
-from datetime import datetime
+from datetime import date, datetime
 from decimal import Decimal
 from typing import Any
+from uuid import UUID
 
 import pyarrow as pa
 import pytest
 from conftest import Cluster
+from pyarrow import orc
 from pyiceberg import expressions as e
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFileContent, FileFormat
 from pyiceberg.schema import Schema
 from pyiceberg.table import DataScan, Table
-from pyiceberg.transforms import TruncateTransform
+from pyiceberg.transforms import TruncateTransform, YearTransform
 from pyiceberg.typedef import Record
 from pyiceberg.types import DoubleType, LongType, NestedField
 from test_catalog import ours
@@ -100,6 +102,129 @@ def test_a_scan_finds_a_nan_beside_one_other_value(cluster: Cluster, name: str, 
     assert_takes(table_of(pa.table({"id": [1, 2], "kg": [5, math.nan]}), cluster, name), rows, [2])
 
 
+@pytest.mark.parametrize("kind", ["float", "double"])
+@pytest.mark.parametrize(("rows", "matched"), [("kg in (0, 5)", [1, 2, 3]), ("kg not in (0, 5)", [4])])
+def test_a_set_with_a_zero_has_both_zeros(
+    cluster: Cluster, name: str, kind: str, rows: str, matched: list[int]
+) -> None:
+    table = table_of(pa.table({"id": [1], "kg": pa.array([0.0], kind)}), cluster, name)
+    table.append(pa.table({"id": [2, 3, 4], "kg": pa.array([0.0, -0.0, 1], kind)}))
+
+    assert_takes(table, rows, matched)
+
+
+@pytest.mark.parametrize(("old", "new"), [(0.0, 0.0), (-0.0, 0.0), (0.0, -0.0)])
+def test_an_upsert_finds_a_key_of_zero(cluster: Cluster, name: str, old: float, new: float) -> None:
+    table = table_of(pa.table({"id": [1], "kg": [old]}), cluster, name)
+
+    table.upsert(pa.table({"id": [2, 3], "kg": [new, 5]}), ["kg"])
+
+    assert ids(table) == [2, 3]
+
+
+@pytest.mark.parametrize(
+    ("rows", "matched"),
+    [
+        ("price = 1.5", [2]),
+        ("price in (1.5, 1.505)", [2]),
+        ("price >= 1.505", [3]),
+        ("price > -0.015", [1, 2, 3]),
+        ("price < 999.999", [1, 2, 3]),
+        pytest.param(
+            "price < 5000",
+            [1, 2, 3],
+            id="too-large",
+            marks=pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="Arrow is given the column's type"),
+        ),
+    ],
+)
+def test_a_decimal_is_compared_with_a_number_of_any_scale(
+    cluster: Cluster, name: str, rows: str, matched: list[int]
+) -> None:
+    prices = pa.array(map(Decimal, ["-0.01", "1.50", "999.99"]), pa.decimal128(5, 2))
+
+    assert_takes(table_of(pa.table({"id": [1, 2, 3], "price": prices}), cluster, name), rows, matched)
+
+
+@pytest.mark.parametrize(
+    ("rows", "matched"), [("leg.kg is not null", [1]), ("leg.kg is null", [2]), ("leg.kg = 5", [1])]
+)
+def test_a_member_of_a_null_struct_is_null(cluster: Cluster, name: str, rows: str, matched: list[int]) -> None:
+    legs = [{"id": 1, "leg": {"kg": 5}}, {"id": 2, "leg": None}]
+    table = ours(*cluster.uris).create_table(name, pa.Table.from_pylist(legs).schema)
+    # As Iceberg's Java library describes an ORC file.
+    counts = {"value_counts": {3: 1}, "null_value_counts": {3: 0}}
+    bounds = {3: struct.pack("<q", 5)}
+    add_file(table, stored_rows(table, legs), 2, lower_bounds=bounds, upper_bounds=bounds, **counts)
+
+    assert_takes(table, rows, matched)
+
+
+@pytest.mark.parametrize(("rows", "matched"), [("legs is null", [2]), ("legs is not null", [1, 3])])
+@pytest.mark.parametrize(
+    "legs",
+    [
+        pa.array([[1], None, []]),
+        pa.array([[{"stops": [1]}], None, []]),
+        pa.array([{"a": 1}, None, {}], pa.map_(pa.string(), pa.int64())),
+    ],
+    ids=["list", "deep", "map"],
+)
+def test_a_filter_tells_a_null_collection(
+    cluster: Cluster, name: str, legs: pa.Array, rows: str, matched: list[int]
+) -> None:
+    table = table_of(pa.table({"id": [1, 2, 3], "legs": legs}), cluster, name)
+
+    assert table.scan(rows).select("id").to_arrow()["id"].to_pylist() == matched
+    assert_takes(table, rows, matched)
+
+
+@pytest.mark.parametrize("rows", ["id != 1", "kg is not null"])
+def test_a_batch_reader_filters_rows_with_maps(cluster: Cluster, name: str, rows: str) -> None:
+    tags = pa.array([{"a": 1}, {"b": 2}], pa.map_(pa.string(), pa.int64()))
+    table = table_of(pa.table({"id": [1, 2], "kg": [None, 5.0], "tags": tags}), cluster, name)
+
+    assert table.scan(rows).to_arrow_batch_reader().read_all()["tags"].to_pylist() == [[("b", 2)]]
+
+
+def test_an_upsert_updates_a_map(cluster: Cluster, name: str) -> None:
+    tags = pa.array([{"a": 1}, {"b": 2}], pa.map_(pa.string(), pa.int64()))
+    table = table_of(pa.table({"id": [1, 2], "tags": tags}), cluster, name)
+
+    table.upsert(pa.table({"id": [2], "tags": pa.array([{"c": 3}], tags.type)}), ["id"])
+
+    assert table.scan("id = 2").to_arrow()["tags"].to_pylist() == [[("c", 3)]]
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowNotImplementedError, reason="Arrow cannot compare UUIDs")
+def test_a_filter_finds_a_uuid(cluster: Cluster, name: str) -> None:
+    keys = pa.array([UUID(int=1).bytes, UUID(int=2).bytes], pa.uuid())
+
+    assert_takes(table_of(pa.table({"id": [1, 2], "key": keys}), cluster, name), f"key = '{UUID(int=2)}'", [2])
+
+
+@pytest.mark.xfail(strict=True, raises=OverflowError, reason="PyIceberg looks for the partition of the next day")
+def test_a_filter_by_the_last_date_finds_its_partitions(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), "due": pa.date32()}))
+    table.update_spec().add_field("due", YearTransform()).commit()
+    add_file(table, stored_rows(table, [{"id": 1, "due": date(2020, 1, 1)}]), 1, partition=Record(50))
+
+    assert_selects(table, "due <= '9999-12-31'", [1])
+
+
+@pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="Arrow reads ORC's times as nanoseconds")
+def test_the_year_9999_is_read_from_orc(cluster: Cluster, name: str) -> None:
+    rows = [{"due": datetime(9999, 12, 31)}]
+    table = ours(*cluster.uris).create_table(name, pa.Table.from_pylist(rows).schema)
+    column = pa.field("due", pa.timestamp("us"), metadata={"iceberg.id": "1"})
+    path = f"{table.location()}/rows.orc"
+    with table.io.new_output(path).create() as file:
+        orc.write_table(pa.Table.from_pylist(rows, pa.schema([column])), file)
+    add_file(table, path, 1, file_format=FileFormat.ORC)
+
+    assert table.scan().to_arrow().to_pylist() == rows
+
+
 def test_not_like_looks_into_a_truncated_partition(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), "code": pa.string()}))
     table.update_spec().add_field("code", TruncateTransform(2)).commit()
@@ -159,7 +284,7 @@ def test_int96_times_keep_their_nanoseconds_in_a_column_that_has_them(cluster: C
     assert on_format_3(table, column).to_arrow()["due"][0].value == 1001
 
 
-@pytest.mark.parametrize("partition", [None, "whole", "single", "widened"])
+@pytest.mark.parametrize("partition", [None, "whole", "single", "widened", "text"])
 def test_drawn_filters_take_what_a_plain_model_does(cluster: Cluster, name: str, partition: str | None) -> None:
     draw = random.Random(str(partition))
     table = drawn_table(draw, cluster, name, partition)

@@ -8,8 +8,9 @@ from contextvars import ContextVar, copy_context
 from typing import Any
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
-from pyiceberg.expressions import BooleanExpression, BoundIsNaN
+from pyiceberg.expressions import BooleanExpression, BoundIsNaN, BoundTerm
 from pyiceberg.expressions.visitors import bind
 from pyiceberg.io import FileIO
 from pyiceberg.io import pyarrow as stock
@@ -21,8 +22,8 @@ from pyiceberg.partitioning import (
     PartitionSpec,
     partition_record_value,
 )
-from pyiceberg.schema import Schema
-from pyiceberg.table import FileScanTask
+from pyiceberg.schema import Schema, index_by_id
+from pyiceberg.table import FileScanTask, upsert_util
 from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.types import (
@@ -47,6 +48,7 @@ _stock_describe_file = stock.parquet_file_to_data_file
 _stock_determine_partitions = stock._determine_partitions
 _stock_file_format = stock._get_file_format
 _stock_batches = stock._task_to_record_batches
+_stock_rows_to_update = upsert_util.get_rows_to_update
 
 # PyIceberg chooses a file's reader where it has no schema at hand.
 _int96_unit = ContextVar("int96_unit", default="us")
@@ -71,7 +73,8 @@ class _Projection(stock.ArrowProjectionVisitor):
     ) -> pa.Array | None:
         if maps is None or keys is None or values is None:
             return None
-        keys = self._cast_if_needed(map_type.key_field, keys)
+        # A filter leaves a bitmap of nulls on the keys, at which Arrow's next cast aborts the process. A copy has none.
+        keys = pa.concat_arrays([self._cast_if_needed(map_type.key_field, keys)])
         values = self._cast_if_needed(map_type.value_field, values)
         key = self._construct_field(map_type.key_field, keys.type)
         value = self._construct_field(map_type.value_field, values.type)
@@ -229,6 +232,9 @@ def _batches(
     reading = copy_context()
     if any(isinstance(fields[each].field_type, TimestampNanoType | TimestamptzNanoType) for each in ids):
         reading.run(_int96_unit.set, "ns")
+    # PyIceberg can read a list or a map only by its members, but asks for a filter's by its own id.
+    collections = {each for each, field in fields.items() if isinstance(field.field_type, ListType | MapType)}
+    ids = ids.union(*(index_by_id(fields[each].field_type) for each in ids & collections)) - collections
     batches = _stock_batches(io, task, rows, selected, table, ids, deletes, *more, **options)
     while (batch := reading.run(next, batches, None)) is not None:
         yield batch
@@ -239,10 +245,36 @@ def _bind(schema: Schema, rows: BooleanExpression, case_sensitive: bool) -> Bool
     return bind(schema, for_scan(rows, schema, case_sensitive), case_sensitive)
 
 
+class _ToArrow(stock._ConvertToArrowExpression):
+    def visit_in(self, term: BoundTerm, literals: set[Any]) -> pc.Expression:
+        """Arrow's sets tell 0.0 from -0.0, and it takes a row group of zeros for the latter."""
+        among = super().visit_in(term, literals)
+        if isinstance(term.ref().field.field_type, FloatType | DoubleType) and 0 in literals:
+            return among | (pc.field(self._get_field_name(term)) == 0)
+        return among
+
+    def visit_not_in(self, term: BoundTerm, literals: set[Any]) -> pc.Expression:
+        return ~self.visit_in(term, literals)
+
+
+def _rows_to_update(source_table: pa.Table, target_table: pa.Table, join_cols: list[str]) -> pa.Table:
+    """An upsert's filters take 0.0 and -0.0 for one key and its join for two, so it would neither update nor insert."""
+
+    def with_one_zero(rows: pa.Table) -> pa.Table:
+        for position, field in enumerate(rows.schema):
+            if field.name in join_cols and pa.types.is_floating(field.type):
+                rows = rows.set_column(position, field, pc.add(rows[position], pa.scalar(0, field.type)))
+        return rows
+
+    return _stock_rows_to_update(with_one_zero(source_table), with_one_zero(target_table), join_cols)
+
+
 def install() -> None:
+    upsert_util.get_rows_to_update = _rows_to_update
     vars(stock).update(
         ArrowProjectionVisitor=_Projection,
         DataFileStatistics=_Statistics,
+        _ConvertToArrowExpression=_ToArrow,
         _determine_partitions=_determine_partitions,
         _get_column_projection_values=_partition_values,
         _get_file_format=_file_format,

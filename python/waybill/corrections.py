@@ -13,11 +13,12 @@ from pyiceberg.expressions import (
     BooleanExpression,
     BoundNotStartsWith,
     BoundPredicate,
+    BoundTerm,
     LiteralPredicate,
     SetPredicate,
     UnboundPredicate,
 )
-from pyiceberg.expressions.visitors import _ColumnNameTranslator
+from pyiceberg.expressions.visitors import _ColumnNameTranslator, _InclusiveMetricsEvaluator, _StrictMetricsEvaluator
 from pyiceberg.partitioning import _to_partition_representation
 from pyiceberg.transforms import TruncateTransform
 from pyiceberg.types import DoubleType, FloatType, LongType
@@ -26,6 +27,8 @@ from waybill.literals import as_float, bind_comparison, bind_set
 
 _stock_project = TruncateTransform.project
 _stock_translate = _ColumnNameTranslator.visit_bound_predicate
+_stock_may_be_null = _InclusiveMetricsEvaluator.visit_is_null
+_stock_all_match = _StrictMetricsEvaluator.visit_bound_predicate
 
 
 def _project(truncate: TruncateTransform[Any], name: str, pred: BoundPredicate) -> UnboundPredicate | None:
@@ -45,11 +48,26 @@ def _translate(file: _ColumnNameTranslator, predicate: BoundPredicate) -> Boolea
     return _stock_translate(file, predicate)
 
 
+def _is_member(term: BoundTerm) -> bool:
+    """Its metrics may leave out the rows whose struct is null, as those of an ORC file do."""
+    return term.ref().accessor.inner is not None
+
+
+def _may_be_null(file: _InclusiveMetricsEvaluator, term: BoundTerm) -> bool:
+    return _is_member(term) or _stock_may_be_null(file, term)
+
+
+def _all_match(file: _StrictMetricsEvaluator, predicate: BoundPredicate) -> bool:
+    return not _is_member(predicate.term) and _stock_all_match(file, predicate)
+
+
 def install() -> None:
     LiteralPredicate.bind = bind_comparison  # type: ignore
     SetPredicate.bind = bind_set  # type: ignore
     TruncateTransform.project = _project  # type: ignore
     _ColumnNameTranslator.visit_bound_predicate = _translate  # type: ignore
+    _InclusiveMetricsEvaluator.visit_is_null = _may_be_null  # type: ignore
+    _StrictMetricsEvaluator.visit_bound_predicate = _all_match  # type: ignore
     # The compiled decoder rounds a partition's double to 32 bits, and a rewritten manifest would keep that.
     DoubleReader.read = lambda _, decoder: struct.unpack("<d", decoder.read(8))[0]  # type: ignore
     # A bound from before its column was widened has four bytes.

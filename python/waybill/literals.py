@@ -7,13 +7,23 @@ Partitions, bounds and rows are all judged by bound filters, so they agree.
 
 import math
 import struct
-from decimal import Decimal
+from decimal import MAX_PREC, ROUND_DOWN, Context, Decimal
 from typing import Any, NamedTuple
 
 from pyiceberg import expressions as e
-from pyiceberg.expressions.literals import DoubleLiteral, FloatLiteral, Literal, literal
+from pyiceberg.expressions.literals import (
+    DecimalLiteral,
+    DoubleLiteral,
+    FloatLiteral,
+    Literal,
+    LongLiteral,
+    StringLiteral,
+    literal,
+)
 from pyiceberg.schema import Schema
 from pyiceberg.types import DecimalType, DoubleType, FloatType, IcebergType, IntegerType, LongType
+
+_NUMBERS = (DecimalLiteral, DoubleLiteral, FloatLiteral, LongLiteral, StringLiteral)
 
 
 class _Neighbour(NamedTuple):
@@ -68,12 +78,14 @@ def _neighbour(given: Literal[Any], kind: IcebergType) -> _Neighbour:
         # Whoever compares a `float` with 0.1 means the 0.1 that it holds.
         meant = as_float(number) if within == number and not isinstance(given, _OfDouble) else number
         return _beside(meant, FloatLiteral(as_float(within)))
+    if isinstance(kind, DecimalType) and isinstance(given, _NUMBERS):
+        # Not cut to the precision, which a truncated partition's value may exceed.
+        exact, step = Decimal(str(given.value)), Decimal(1).scaleb(-kind.scale)
+        return _beside(exact, literal(exact.quantize(step, ROUND_DOWN, Context(MAX_PREC))))
     near = given.to(kind)
-    if not isinstance(kind, IntegerType | LongType | DecimalType):
+    if not isinstance(kind, IntegerType | LongType):
         return _Neighbour(near, 0)
     exact = Decimal(str(given.value))
-    if isinstance(kind, DecimalType):
-        return _beside(exact, near)
     # Not PyIceberg's, which takes a quoted number through a double and loses its last digits.
     return _beside(exact, literal(min(max(int(exact), kind.min), kind.max)))
 
