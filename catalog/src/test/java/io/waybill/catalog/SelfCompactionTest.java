@@ -264,6 +264,42 @@ class SelfCompactionTest {
         assertLands(false, transaction, compacted, 0);
     }
 
+    /** The first try left no older rows, so its last step dropped the deletes. The retry reuses that manifest. */
+    @ParameterizedTest
+    @CsvSource({"2, other", "3, other", "2, flink.job-id"})
+    void anOvertakenTransactionCannotDropItsOwnEqualityDeletes(int format, String label) {
+        Transaction transaction = upsertAndRewriteAll(format, label, 2);
+        catalog.append("t");
+
+        assertRefused(transaction);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 1"})
+    void itLandsIfItHadNoRivalOrKeepsThem(boolean overtaken, int rewrites) {
+        assertLands(overtaken, upsertAndRewriteAll(2, "other", rewrites), compacted, 0);
+    }
+
+    private Transaction upsertAndRewriteAll(int format, String label, int rewrites) {
+        Transaction transaction = begin(format, false);
+        transaction
+                .newRowDelta()
+                .addRows(rows)
+                .addDeletes(catalog.newDeletes(rows, true, format))
+                .set(label, "job")
+                .commit();
+        List<DataFile> live = List.of(older, rows);
+        for (int left = rewrites; left > 0; left--) {
+            RewriteFiles rewrite = transaction
+                    .newRewrite()
+                    .validateFromSnapshot(transaction.table().currentSnapshot().snapshotId());
+            live.forEach(rewrite::deleteFile);
+            live = List.of(left == 1 ? compacted : catalog.newFile(0));
+            rewrite.addFile(live.getFirst()).commit();
+        }
+        return transaction;
+    }
+
     private Transaction overwriteAfterADelete(int format, boolean byEquality) {
         begin(format, false);
         deleteOlderRows(format, byEquality);

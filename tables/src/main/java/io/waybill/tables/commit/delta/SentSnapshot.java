@@ -328,6 +328,14 @@ public final class SentSnapshot {
         }
     }
 
+    /** A transaction that has deleted files already must land, or it would break its table. */
+    private void requireOwnDeletesKept(
+            Delta read, List<Manifest> onto, boolean rebased, Lineage table, @Nullable SentSnapshot parentInRequest) {
+        if (parentInRequest != null && (rebased || GuessedManifests.isRetry(sent)) && !expiry.hasStruck(table)) {
+            RebaseRules.requireOwnDeletesKept(read, parentInRequest::deltasSoFar, onto, table);
+        }
+    }
+
     /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
     public void requireInformedCopy(Sender sender, Draft draft, String branch, @Nullable SentSnapshot parentInRequest) {
         if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
@@ -402,6 +410,7 @@ public final class SentSnapshot {
             read.check().guard(uploads, Map.of());
             requireReadable(read, table);
             requireNoUnseenDeletes(read, draft, parentInRequest);
+            requireOwnDeletesKept(read, read.parentList(), false, draft.lineage(), parentInRequest);
             WrittenSchema.requireList(listFile.get());
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
@@ -501,6 +510,7 @@ public final class SentSnapshot {
                 && requireNonNull(parent).snapshot().sequenceNumber() != parentInRequest.sent.sequenceNumber()) {
             RebaseRules.requireNoEarlierNumbers(read);
         }
+        requireOwnDeletesKept(read, onto, rebased, table, parentInRequest);
         deleteReach.admit(read, draft, parentId, onto);
         Long number = numberForRewrite(read, table, parentInRequest);
         ManifestRebaser.Result content = ManifestRebaser.move(

@@ -25,6 +25,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.Schema;
@@ -209,8 +210,7 @@ public final class RebaseRules {
         long ofNewestReplaced = 0;
         List<Long> numbers = new ArrayList<>();
         for (Delta step : earlierSteps.get()) {
-            long number =
-                    requireNonNull(table.landed(step.snapshot().id())).receipt().sequenceNumber();
+            long number = numberOf(step, table);
             numbers.add(number);
             for (FileEntry file : step.added()) {
                 if (replaced.contains(file.identity())) {
@@ -295,6 +295,38 @@ public final class RebaseRules {
                     "Snapshot %d rewrites files in a transaction, and may have missed a rival's deletes. Commit it by itself"
                             .formatted(delta.snapshot().id()));
         }
+    }
+
+    /**
+     * For a later step of an overtaken transaction. Its first try may have dropped an earlier step's equality deletes, since
+     * no older rows were left. Iceberg's library does not look again, though a rival's rows are older too.
+     *
+     * @param onto the list of the parent that it lands on
+     */
+    public static void requireOwnDeletesKept(
+            Delta delta, Supplier<List<Delta>> earlierSteps, List<Manifest> onto, Lineage table) {
+        Set<String> dropped = Delta.identities(Delta.filter(delta.removed(), FileEntry::deletesByEquality));
+        boolean rewritesThem = delta.snapshot().is(DataOperations.REPLACE)
+                && delta.added().stream().anyMatch(FileEntry::deletesByEquality);
+        if (dropped.isEmpty() || rewritesThem) {
+            return;
+        }
+        long ofOldestRows = onto.stream()
+                .filter(manifest -> manifest.isData() && manifest.hasLiveFiles())
+                .mapToLong(Manifest::minSequenceNumber)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        if (earlierSteps.get().stream()
+                .filter(step -> step.added().stream().map(FileEntry::identity).anyMatch(dropped::contains))
+                .anyMatch(step -> numberOf(step, table) > ofOldestRows)) {
+            throw Refusal.conflict(
+                    "Snapshot %d drops its own transaction's equality deletes, which may reach a rival's rows. Commit it by itself"
+                            .formatted(delta.snapshot().id()));
+        }
+    }
+
+    private static long numberOf(Delta step, Lineage table) {
+        return requireNonNull(table.landed(step.snapshot().id())).receipt().sequenceNumber();
     }
 
     /** A compaction's new files hold the rows as of its base, so a later delete in its old files would be undone. */
