@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata.MetadataLogEntry;
@@ -18,9 +19,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which versions of a table get a metadata file, and so a place in the metadata log. */
 class MetadataLogTest extends OnOneTable {
+    private final List<Long> appended = new ArrayList<>();
+
     @ParameterizedTest
     @CsvSource({
         "waybill.full-metadata-log.enabled, true",
@@ -59,34 +63,49 @@ class MetadataLogTest extends OnOneTable {
         assertThat(call(Operation.REGISTER_TABLE, register).status()).isEqualTo(400);
     }
 
-    /** An incremental copy would leave out the data of a snapshot that no logged file has. */
+    @Test
+    void aCopyKeepsItsStartIfOnlySnapshotsExpireThatAFileHad() {
+        String copied = copyAndExpireAllBut(8);
+
+        assertThat(logged()).contains(copied);
+    }
+
+    /** An incremental copy would leave out the data of a snapshot that no file since its start has. */
     @ParameterizedTest
-    @CsvSource({"8, true", "1, false"})
-    void aCopyKeepsItsStartUnlessASnapshotExpiresThatNoFileHad(int kept, boolean keepsStart) {
-        table.updateProperties()
-                .set("waybill.expire.enabled", "true")
-                .set("history.expire.min-snapshots-to-keep", "" + kept)
-                .commit();
-        appendOne();
-        String copied = catalog.load(NAME.name()).metadataFileLocation();
-        appendPastAGap();
+    @ValueSource(booleans = {true, false})
+    void aCopyThatFindsItsStartLearnsOfEverySnapshotSince(boolean byWindow) {
+        String copied = byWindow ? copyAndSetAWindow() : copyAndExpireAllBut(1);
 
-        catalog.advance(Duration.ofDays(6));
-        catalog.owner.sweep(_ -> true);
-
-        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(kept);
-        assertThat(logged().contains(copied)).isEqualTo(keepsStart);
+        List<String> files = new ArrayList<>(logged());
+        files.add(catalog.load(NAME.name()).metadataFileLocation());
+        assertThat(files)
+                .satisfiesAnyOf(
+                        _ -> assertThat(files).doesNotContain(copied),
+                        _ -> assertThat(files)
+                                .flatMap(file -> TableMetadataParser.read(catalog.io, file)
+                                        .snapshots())
+                                .map(Snapshot::snapshotId)
+                                .containsAll(appended));
     }
 
     @Test
-    void aWindowHidesNoSnapshotOfAGapFromACopy() {
-        String copied = catalog.load(NAME.name()).metadataFileLocation();
-        appendPastAGap();
+    @ExpectedToFail(
+            value = "The log starts again, since no file has those snapshots",
+            withExceptions = AssertionError.class)
+    void aCopyKeepsItsStartThoughAGapsSnapshotsExpire() {
+        String copied = copyAndExpireAllBut(1);
 
-        call(Operation.COMMIT_TABLE, """
-                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"waybill.history.window": "1"}}]}""");
+        assertThat(logged()).contains(copied);
+    }
 
-        assertThat(logged()).doesNotContain(copied);
+    @Test
+    @ExpectedToFail(
+            value = "The log starts again, since no file has those snapshots",
+            withExceptions = AssertionError.class)
+    void aCopyKeepsItsStartUnderAWindow() {
+        String copied = copyAndSetAWindow();
+
+        assertThat(logged()).contains(copied);
     }
 
     @Test
@@ -100,6 +119,33 @@ class MetadataLogTest extends OnOneTable {
         assertThat(logged()).containsAll(before).isSubsetOf(catalog.files);
     }
 
+    /** Returns the version that was copied. */
+    private String copyAndAppend() {
+        appendOne();
+        String copied = catalog.load(NAME.name()).metadataFileLocation();
+        appendPastAGap();
+        return copied;
+    }
+
+    private String copyAndExpireAllBut(int kept) {
+        table.updateProperties()
+                .set("waybill.expire.enabled", "true")
+                .set("history.expire.min-snapshots-to-keep", "" + kept)
+                .commit();
+        String copied = copyAndAppend();
+        catalog.advance(Duration.ofDays(6));
+        catalog.owner.sweep(_ -> true);
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(kept);
+        return copied;
+    }
+
+    private String copyAndSetAWindow() {
+        String copied = copyAndAppend();
+        call(Operation.COMMIT_TABLE, """
+                {"requirements": [], "updates": [{"action": "set-properties", "updates": {"waybill.history.window": "1"}}]}""");
+        return copied;
+    }
+
     private List<String> logged() {
         return catalog.load(NAME.name()).previousFiles().stream()
                 .map(MetadataLogEntry::file)
@@ -107,7 +153,7 @@ class MetadataLogTest extends OnOneTable {
     }
 
     private void appendPastAGap() {
-        IntStream.range(0, 8).forEach(_ -> appendOne());
+        IntStream.range(0, 8).forEach(_ -> appended.add(appendOne()));
     }
 
     private long appendOne() {
