@@ -56,6 +56,8 @@ class ArchiveLocationTest {
                 "n1",
                 "members",
                 "n1=127.0.0.1:8181:8182",
+                "data.dir",
+                dir.resolve("data").toString(),
                 "warehouse",
                 dir.resolve("lake").toString()));
         all.putAll(settings);
