@@ -5,6 +5,9 @@ import static io.waybill.ledger.raft.TestCluster.bytes;
 import static io.waybill.ledger.raft.TestCluster.insert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Messenger.Kind;
@@ -100,6 +103,28 @@ class PartialCutTest {
             assertThat(follower.bytesSent()).isLessThan(600_000);
             Thread.sleep(1000);
         }
+    }
+
+    /** Otherwise each would take its own 3 s to find the same wrong MTU, one after another. */
+    @Test
+    void aFailedEchoHasTheNodesOtherLinksTestedInFull() {
+        start(3);
+        String leader = cluster.leader();
+        List<String> flapping = cluster.others(leader);
+        Multiset<List<String>> fullEchoes = ConcurrentHashMultiset.create();
+        Stopwatch watch = Stopwatch.createStarted();
+
+        filters = caller -> (callee, outgoing, bytes) -> {
+            List<String> link = List.of(caller, callee);
+            fullEchoes.add(link, outgoing && bytes > 9000 ? 1 : 0);
+            return !link.equals(flapping) || watch.elapsed().toSeconds() % 7 > 2;
+        };
+
+        await().untilAsserted(() -> {
+            int routine = 3 + (int) watch.elapsed().toSeconds() / 30;
+            assertThat(fullEchoes.count(List.of(flapping.getFirst(), leader))).isGreaterThan(routine);
+            assertThat(fullEchoes.count(List.of(leader, flapping.getFirst()))).isGreaterThan(routine);
+        });
     }
 
     /** A new connection to a distant peer needs a handshake and TCP's slow start, which take several round trips. */

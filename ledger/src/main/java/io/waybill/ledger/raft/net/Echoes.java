@@ -17,7 +17,8 @@ import org.slf4j.LoggerFactory;
  * since those use a connection that was opened the other way.
  *
  * <p>An echo speaks only for messages of its size. Most are as large as what has been sent since the last, so that they
- * leave a narrow link to the work. A full one now and then finds a cut before any work meets it.
+ * leave a narrow link to the work. A full one now and then finds a cut before any work meets it. When one fails, all
+ * echoes from and to that node are full for a moment, or each link would wait out the same fault in its turn.
  */
 final class Echoes {
     private static final Logger LOG = LoggerFactory.getLogger(Echoes.class);
@@ -43,6 +44,9 @@ final class Echoes {
     /** An answer begins with two flags. No refusal's text has this byte. */
     private static final byte YES = 1;
 
+    /** In the second flag: some echo has begun to fail. Earlier releases read it as no. */
+    private static final byte MAYBE = 2;
+
     final Member peer;
 
     private final Member self;
@@ -53,8 +57,10 @@ final class Echoes {
     private long nextAt = REAL_TIME.nanoTime();
     private long fullAt = nextAt - BETWEEN_FULL_ONES.toNanos();
     private Duration fullTook = Duration.ZERO;
+    private boolean peerSuspects;
     private long failures;
     private long failingSince;
+    private volatile boolean suspect;
     private volatile boolean lost;
     private volatile boolean lostByPeer;
     private volatile boolean peerIsStranded;
@@ -65,10 +71,15 @@ final class Echoes {
         this.network = network;
     }
 
-    static CompletableFuture<byte[]> answer(byte[] echo, boolean ownAreLost, boolean stranded) {
+    static CompletableFuture<byte[]> answer(byte[] echo, boolean ownAreLost, boolean stranded, boolean suspects) {
         echo[0] = ownAreLost ? YES : 0;
-        echo[1] = stranded ? YES : 0;
+        echo[1] = stranded ? YES : suspects ? MAYBE : 0;
         return CompletableFuture.completedFuture(echo);
+    }
+
+    /** Whether they fail, but have not for long enough to be lost. */
+    boolean areSuspect() {
+        return suspect;
     }
 
     boolean areLost() {
@@ -92,10 +103,11 @@ final class Echoes {
         }
     }
 
-    void pulse() {
+    /** @param suspects whether this node's echoes to any peer are suspect */
+    void pulse(boolean suspects) {
         if (begin()) {
             long sentAt = REAL_TIME.nanoTime();
-            int bytes = nextSize(sentAt);
+            int bytes = nextSize(sentAt, suspects);
             var _ = network.call(peer, Topic.ECHO, new byte[bytes], patience().toMillis())
                     .whenComplete((answer, _) -> {
                         if (answer == null) {
@@ -113,9 +125,10 @@ final class Echoes {
         return due;
     }
 
-    private synchronized int nextSize(long now) {
+    private synchronized int nextSize(long now, boolean suspects) {
         long bytes = Math.max(largestSent.getThenReset(), Math.min(allSent.sumThenReset(), FRAME_BYTES));
-        boolean isFull = now - fullAt >= (showAPoorLeader() ? PAUSE : BETWEEN_FULL_ONES).toNanos();
+        boolean inDoubt = suspects || peerSuspects || showAPoorLeader();
+        boolean isFull = now - fullAt >= (inDoubt ? PAUSE : BETWEEN_FULL_ONES).toNanos();
         return Math.clamp(bytes, isFull ? FULL_BYTES : FLAG_BYTES, MOST_BYTES);
     }
 
@@ -151,11 +164,13 @@ final class Echoes {
                     peer.id());
         }
         lost = answer == null && (lost || lasts);
+        suspect = answer == null && !lost;
         if (answer != null) {
             lostByPeer = answer[0] == YES;
             peerIsStranded = answer[1] == YES;
+            peerSuspects = answer[1] == MAYBE;
         }
-        nextAt = now + (answer == null || showAPoorLeader() ? PAUSE_IN_DOUBT : PAUSE).toNanos();
+        nextAt = now + (answer == null || peerSuspects || showAPoorLeader() ? PAUSE_IN_DOUBT : PAUSE).toNanos();
         underWay = false;
     }
 }

@@ -34,8 +34,8 @@ public final class Reachability {
     public void serve(Dispatcher dispatcher) {
         dispatcher.answer(
                 Topic.ECHO,
-                (from, echo) ->
-                        Echoes.answer(echo, holdsFor(from, Echoes::areLost), !isMajorityWithout(Echoes::showACut)));
+                (from, echo) -> Echoes.answer(
+                        echo, holdsFor(from, Echoes::areLost), !isMajorityWithout(Echoes::showACut), suspects()));
     }
 
     /** A chore calls this many times a second. */
@@ -46,7 +46,7 @@ public final class Reachability {
         for (Member member : members) {
             if (!member.id().equals(self.id())) {
                 echoes.computeIfAbsent(member.id(), _ -> new Echoes(self, member, network))
-                        .pulse();
+                        .pulse(suspects());
             }
         }
     }
@@ -81,6 +81,10 @@ public final class Reachability {
         if (own != null && code != Topic.ECHO.code) {
             own.growTo(body.length, !Topic.isControl(code));
         }
+    }
+
+    private boolean suspects() {
+        return echoes.values().stream().anyMatch(Echoes::areSuspect);
     }
 
     private boolean canDoWithout(String peer, Predicate<Echoes> flaw) {
