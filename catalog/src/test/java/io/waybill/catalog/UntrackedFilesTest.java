@@ -1,11 +1,13 @@
 package io.waybill.catalog;
 
 import static io.waybill.catalog.Lake.file;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.GenericStatisticsFile;
@@ -74,6 +76,50 @@ class UntrackedFilesTest extends OnOneTable {
         collect();
 
         assertThat(catalog.files).contains(rows.location());
+    }
+
+    @Test
+    void aFileWhoseSnapshotsExpiredBeforeTheTableWasManagedStays() {
+        table.newDelete().deleteFile(rows).commit();
+        expireWithoutCleanUp();
+        manage();
+        table.newAppend().commit();
+
+        expireWithoutCleanUp();
+        collect();
+
+        assertThat(catalog.files).contains(rows.location());
+    }
+
+    @Test
+    void aNewFileUnderACollectedNameStays() {
+        manage();
+        table.newDelete().deleteFile(rows).commit();
+        expireWithoutCleanUp();
+        collect();
+        assertThat(catalog.files).doesNotContain(rows.location());
+        catalog.io.addFile(rows.location(), new byte[1]);
+        String expiry = """
+                {"requirements": [], "updates": [{"action": "remove-snapshots", "snapshot-ids": [%d]}]}""".formatted(table.currentSnapshot().snapshotId());
+        call(Operation.APPEND, appendOf(file(table)));
+
+        TestCatalog.metadata(catalog.owner.handle(new Request(
+                Operation.COMMIT_TABLE,
+                TestCatalog.NAMESPACE,
+                NAME.name(),
+                Map.of("library", "Apache Iceberg 1.12.0"),
+                expiry.getBytes(UTF_8),
+                catalog.caller("stock", null, null))));
+        collect();
+
+        assertThat(catalog.io.fileExists(rows.location())).isTrue();
+    }
+
+    private void expireWithoutCleanUp() {
+        table.expireSnapshots()
+                .expireOlderThan(Long.MAX_VALUE)
+                .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                .commit();
     }
 
     private Prepared analyze() {

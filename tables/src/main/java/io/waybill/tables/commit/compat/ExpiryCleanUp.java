@@ -22,10 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.SnapshotRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The data files that an engine may delete once its expiry has landed. Each file of an expired snapshot passes from child to
@@ -44,8 +46,11 @@ public final class ExpiryCleanUp {
     /** By the snapshots of the request that other expiries had removed at the time of reading. */
     private final Map<List<Landed>, Once<Outlook>> outlooks = new HashMap<>();
 
-    /** @param overtakenToItsHarm whether those snapshots may have removed a file that is live */
-    private record Outlook(Set<String> files, boolean overtakenToItsHarm) {}
+    /**
+     * @param freedNow those of the files that a snapshot has had until this expiry
+     * @param overtakenToItsHarm whether the snapshots that had gone may have removed a file that is live
+     */
+    private record Outlook(Set<String> files, Set<String> freedNow, boolean overtakenToItsHarm) {}
 
     /** The newest, as many of each as are read. A file that left lately is the likeliest to come back. */
     private static final class Sources {
@@ -95,7 +100,7 @@ public final class ExpiryCleanUp {
         }
         DoomedFiles.note(draft, outlook.files);
         // The engine may delete the manifests by which the collector would find them, and leave the files.
-        draft.discard(() -> outlook.files.stream().limit(MAX_HANDED_OVER).toList());
+        draft.discard(() -> outlook.freedNow.stream().limit(MAX_HANDED_OVER).toList());
     }
 
     /** Unless it is a transaction's, which has deleted its files already. A refusal would only keep their snapshots. */
@@ -111,7 +116,7 @@ public final class ExpiryCleanUp {
 
     private Outlook outlook(Draft table) {
         if (expiring.isEmpty() || table.isNew()) {
-            return new Outlook(Set.of(), false);
+            return new Outlook(Set.of(), Set.of(), false);
         }
         List<Landed> gone = expiring.stream()
                 .flatMap(id -> Stream.ofNullable(table.lineage().landed(id)))
@@ -124,16 +129,32 @@ public final class ExpiryCleanUp {
 
     private Outlook read(Draft table, List<Landed> gone) {
         Sources sources = sources(table, gone);
-        List<SnapshotInfo> main = Stream.ofNullable(table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)))
-                .filter(head -> !expiring.contains(head.id()))
-                .toList();
-        Set<String> files = Sets.union(
-                removals.dataFilesRemovedBy(List.copyOf(sources.removers)),
-                removals.dataFilesOnlyIn(List.copyOf(sources.leaves.reversed().values()), main));
+        // Their snapshots may have expired before the table was managed, and a collected name may be a new file's by
+        // now.
+        Set<String> freedEarlier =
+                filesOf(table, sources, id -> id == null || !table.lineage().retains(id));
+        Set<String> files = filesOf(table, sources, _ -> true);
         if (sender.cleansUpByComparison() && !files.isEmpty()) {
             requireNoSecondName(table, files);
         }
-        return new Outlook(files, sender.cleansUpBrokenChains() && mayHaveRemovedLiveFiles(table, gone));
+        return new Outlook(
+                files,
+                Sets.difference(files, freedEarlier),
+                sender.cleansUpBrokenChains() && mayHaveRemovedLiveFiles(table, gone));
+    }
+
+    /** @param holders selects files by the last snapshot that had them, which is a leaf or a remover's parent */
+    private Set<String> filesOf(Draft table, Sources sources, Predicate<@Nullable Long> holders) {
+        List<SnapshotInfo> removers = sources.removers.stream()
+                .filter(it -> holders.test(it.parentId()))
+                .toList();
+        List<SnapshotInfo> leaves = sources.leaves.reversed().values().stream()
+                .filter(it -> holders.test(it.id()))
+                .toList();
+        List<SnapshotInfo> main = Stream.ofNullable(table.lineage().snapshot(table.headOf(SnapshotRef.MAIN_BRANCH)))
+                .filter(head -> !expiring.contains(head.id()))
+                .toList();
+        return Sets.union(removals.dataFilesRemovedBy(removers), removals.dataFilesOnlyIn(leaves, main));
     }
 
     /** The library cleans up after every snapshot that has gone since it planned, and none of those can be spared any more. */
