@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Before 1.10, Iceberg's expiry looks for live files only if the table has a second ref afterwards. */
 class HeadTagTest extends OnOneTable {
@@ -161,6 +162,18 @@ class HeadTagTest extends OnOneTable {
     @Test
     void anUnbrokenHistoryIsShownWithTheTagToo() {
         assertThat(loadAsOld().refs()).containsOnlyKeys(SnapshotRef.MAIN_BRANCH, TAG);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A table without refs is shown with the tag on its newest snapshot",
+            withExceptions = AssertionError.class)
+    void anOldExpiryTakesTheLastSnapshotOfAnEmptiedTable() {
+        removeRef(SnapshotRef.MAIN_BRANCH);
+
+        ExpireSnapshots expiry = loadAsOld().expireSnapshots().expireOlderThan(Long.MAX_VALUE);
+
+        assertThat(expiry.apply()).hasSize(4);
     }
 
     /** The library ignores a load of the version that a commit's reply has given it. */
