@@ -1,12 +1,14 @@
 package io.waybill.cli.admin;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+
 import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import io.waybill.cli.Failure;
 import io.waybill.cli.NodeClient;
 import io.waybill.cli.Terminal;
 import io.waybill.client.WaybillCatalog;
+import io.waybill.protocol.Headers;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -15,7 +17,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.catalog.Namespace;
@@ -46,8 +47,6 @@ import picocli.CommandLine.Spec;
             "Stop that catalog's writers first."
         })
 public final class ImportCommand implements Callable<Integer> {
-    private static final Set<Integer> TRY_LATER = Set.of(408, 429, 502, 503, 504);
-
     @Spec
     private CommandSpec spec = CommandSpec.create();
 
@@ -81,10 +80,12 @@ public final class ImportCommand implements Callable<Integer> {
             connect(to, target, login.clientProperties());
             var before = new InheritedRetention(from, () -> propertiesOfSource(from.properties()));
             var after = new InheritedRetention(to, this::propertiesOfTarget);
+            // Iceberg's protocol has no inheritance, so only a source that is Waybill is asked.
+            boolean inherits = from.properties().containsKey("header." + Headers.CLIENT);
             var work = new Import(
                     from,
                     to,
-                    (place, table) -> before.requireKeptBy(after, place, table),
+                    inherits ? (place, table) -> before.requireKeptBy(after, place, table) : (_, _) -> {},
                     out,
                     spec.commandLine().getErr());
             List<String> levels = namespace.isEmpty() ? List.of() : Names.levels(namespace);
@@ -95,7 +96,7 @@ public final class ImportCommand implements Callable<Integer> {
         }
     }
 
-    /** Only a source that is Waybill has any. Another answers this route as it pleases. */
+    /** A release that lacks the route has none. */
     private static Map<String, String> propertiesOfSource(Map<String, String> settings) {
         try (AuthManager auth = AuthManagers.loadAuthManager("import", settings);
                 RESTClient http = HTTPClient.builder(settings)
@@ -105,18 +106,13 @@ public final class ImportCommand implements Callable<Integer> {
                 AuthSession session = auth.catalogSession(http, settings)) {
             GetNamespaceResponse reply = http.withAuthSession(session)
                     .get("v1/catalog", GetNamespaceResponse.class, Map.of(), error -> {
-                        throw TRY_LATER.contains(error.code())
-                                ? new Failure("Cannot read the source's catalog properties: " + error.message())
-                                : new UnsupportedOperationException();
+                        throw error.code() == HTTP_NOT_FOUND
+                                ? new UnsupportedOperationException()
+                                : new Failure("Cannot read the source's catalog properties: " + error.message());
                     });
             return reply == null ? Map.of() : reply.properties();
         } catch (UnsupportedOperationException _) {
             return Map.of();
-        } catch (RESTException e) {
-            if (e.getCause() instanceof JsonProcessingException) {
-                return Map.of();
-            }
-            throw e;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

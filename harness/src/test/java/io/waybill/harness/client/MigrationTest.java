@@ -48,6 +48,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moving in from another REST catalog, which here is a map of paths to answers, and moving out again. */
 class MigrationTest extends OnACluster {
+    private static final String WAYBILLS_CONFIG = """
+            {"defaults": {"header.Waybill-Client": "importer"}, "overrides": {}}""";
+
     private final Map<String, String> source = new ConcurrentHashMap<>();
     private final Map<TableIdentifier, TableMetadata> offered = new HashMap<>();
     private HttpServer server;
@@ -264,6 +267,7 @@ class MigrationTest extends OnACluster {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aTableWaitsForTheRetentionThatItInherited(boolean fromTheCatalog) {
+        source.put("/v1/config", WAYBILLS_CONFIG);
         TableIdentifier depots = TableIdentifier.of(top, "eu", "depots");
         table(depots, empty());
         source.put(fromTheCatalog ? "/v1/catalog" : path(List.of(top)), """
@@ -280,6 +284,34 @@ class MigrationTest extends OnACluster {
                 table -> table.updateProperties()
                         .set("history.expire.min-snapshots-to-keep", "5")
                         .commit());
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();
+    }
+
+    @Test
+    void aWindowsPropertyDoesNotPassForTheTablesOwn() {
+        TableIdentifier depots = TableIdentifier.of(top, "eu", "depots");
+        table(depots, empty().replaceProperties(Map.of("gc.enabled", "false", "waybill.history.partial", "true")));
+        source.put("/v1/config", WAYBILLS_CONFIG);
+        source.put("/v1/catalog", """
+                {"namespace": [], "properties": {"gc.enabled": "false"}}""");
+
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isEqualTo(1);
+        assertThat(output).contains("inherits gc.enabled=false");
+
+        change(
+                depots,
+                table -> table.updateProperties()
+                        .set("waybill.history.own-gc", "false")
+                        .commit());
+        assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();
+    }
+
+    @Test
+    void anotherCatalogNeedNotShowANamespaceThatWaybillHas() {
+        table(TableIdentifier.of(top, "eu", "depots"), empty());
+        stock.createNamespace(Namespace.of(top));
+        source.remove(path(List.of(top)));
+
         assertThat(runImport("--namespace", top + ".eu")).as(output).isZero();
     }
 

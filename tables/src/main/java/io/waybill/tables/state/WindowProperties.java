@@ -27,6 +27,12 @@ public final class WindowProperties {
         return metadata.properties().containsKey(PARTIAL);
     }
 
+    /** Whether the table itself has a property, and not only its window. */
+    public static boolean isOwn(TableMetadata metadata, String property) {
+        boolean isCovered = areIn(metadata) && property.equals(TableProperties.GC_ENABLED);
+        return metadata.properties().containsKey(isCovered ? OWN_GC : property);
+    }
+
     static ObjectNode addTo(ObjectNode metadata) {
         ObjectNode properties = metadata.withObjectProperty("properties");
         if (properties.has(TableProperties.GC_ENABLED)) {
