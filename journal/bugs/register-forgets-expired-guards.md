@@ -16,5 +16,5 @@ Notes cannot be listed, so copying them was no option.
 
 **Cost.** One note for each register, and a few reads of it for each commit.
 
-**Not covered.** The rerun of an expired snapshot gets 422, and not its first outcome. By reading, `DoomedFiles` and the lasting
-witnesses of keyless appends still stay under the old id.
+**Not covered.** The rerun of an expired snapshot gets 422, and not its first outcome. [Doomed files](register-forgets-doomed-files.md) and
+[the witnesses of keyless appends](register-forgets-keyless-witnesses.md) have their own pages.

@@ -238,6 +238,19 @@ class LossyRegisterTest extends OnOneTable {
         assertRefused(register(NAME.name(), earlier), STALE);
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "It passes for the last file of a table that was moved",
+            withExceptions = AssertionError.class)
+    void soIsOneThatLacksAChangeOfPathsInItsOwnMillisecond() {
+        append(1);
+        ObjectNode earlier = currentJson();
+        table.updateLocation().setLocation(table.location() + "-moved").commit();
+        earlier.set("last-updated-ms", currentJson().get("last-updated-ms"));
+
+        assertRefused(register(NAME.name(), write(earlier)), STALE);
+    }
+
     /** Iceberg's {@code rewrite_table_path} changes the paths in a file, and keeps its time. */
     @ParameterizedTest
     @CsvSource({"0, false", "0, true", "5, false"})

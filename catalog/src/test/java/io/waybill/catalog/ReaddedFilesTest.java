@@ -175,14 +175,18 @@ class ReaddedFilesTest extends OnOneTable {
         assertThat(table.newScan().planFiles()).hasSize(2);
     }
 
-    @Test
-    void aFileThatAnExpiryHasLeftMayComeBackAfterAnHour() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatAnExpiryHasLeftMayComeBackAfterAnHour(boolean isRegistered) {
         addAndDeleteBoth();
         append();
         table.expireSnapshots()
                 .expireOlderThan(Long.MAX_VALUE)
                 .deleteWith(_ -> {})
                 .commit();
+        if (isRegistered) {
+            registerAgain();
+        }
         catalog.failOver();
 
         assertThat(TestCatalog.text(call(Operation.APPEND, appendOf(readded)))).contains("may be deleting");

@@ -2,14 +2,18 @@ package io.waybill.catalog;
 
 import static io.waybill.catalog.Lake.assertHolds;
 import static io.waybill.catalog.Lake.file;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.Headers;
+import java.time.Duration;
+import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that is registered again keeps the guards of the snapshots and files that its metadata file no longer shows. */
 class RegisteredGuardsTest extends OnOneTable {
@@ -28,8 +32,8 @@ class RegisteredGuardsTest extends OnOneTable {
             registerAgain();
         }
 
-        assertCannotTell(call(Operation.APPEND, append));
-        assertCannotTell(call(Operation.APPEND, appendOf(first)));
+        assertKnownAsARerun(call(Operation.APPEND, append));
+        assertKnownAsARerun(call(Operation.APPEND, appendOf(first)));
         assertHolds(table, compacted, last);
     }
 
@@ -43,11 +47,11 @@ class RegisteredGuardsTest extends OnOneTable {
         compact(compacted, compactedAgain);
         expireBehind(file(table));
         registerAgain();
-        assertCannotTell(call(Operation.APPEND, appendOf(first)));
+        assertKnownAsARerun(call(Operation.APPEND, appendOf(first)));
 
         delete(compactedAgain);
 
-        lands(appendOf(first));
+        landsAfterTheCleanUp(appendOf(first));
     }
 
     @Test
@@ -57,9 +61,9 @@ class RegisteredGuardsTest extends OnOneTable {
         expireBehind(last);
         registerAgain();
 
-        assertCannotTell(call(Operation.APPEND, append));
-        assertCannotTell(withoutKey(appendOf(first)));
-        lands(appendOf(first));
+        assertKnownAsARerun(call(Operation.APPEND, append));
+        assertKnownAsARerun(withoutKey(appendOf(first)));
+        landsAfterTheCleanUp(appendOf(first));
     }
 
     @Test
@@ -92,12 +96,59 @@ class RegisteredGuardsTest extends OnOneTable {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "The append's witness stays with the table that left",
+            withExceptions = AssertionError.class)
+    void noKeylessResendBringsADeletedFileBackDaysLater() {
+        assertLanded(withoutKey(appendOf(first)));
+        delete(first);
+        expireBehind(last);
+        registerAgain();
+        catalog.advance(Duration.ofDays(3));
+
+        assertKnownAsARerun(withoutKey(appendOf(first)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The file has passed that snapshot's sequence number",
+            withExceptions = AssertionError.class)
+    void aSnapshotThatWasGivenUpMayBeRerunAfterAnotherRegister() {
+        lands(appendOf(last));
+        String earlier = "{\"name\": \"%s\", \"metadata-location\": \"%s\", \"overwrite\": true}"
+                .formatted(NAME.name(), catalog.load(NAME.name()).metadataFileLocation());
+        lands(append);
+        TestCatalog.metadata(catalog.owner.handle(new Request(
+                Operation.REGISTER_TABLE,
+                TestCatalog.NAMESPACE,
+                "",
+                Map.of("accept-loss", "true"),
+                earlier.getBytes(UTF_8),
+                catalog.caller("admin", catalog.newKey(), null))));
+        lands(appendOf(file(table)));
+        registerAgain();
+
+        lands(append);
+    }
+
     private Reply withoutKey(ObjectNode body) {
         return call(Operation.APPEND, body, null, null);
     }
 
     private void lands(ObjectNode body) {
         assertLanded(call(Operation.APPEND, body));
+    }
+
+    /** For an hour, another guard refuses every file that the engine's expiry may be deleting. */
+    private void landsAfterTheCleanUp(ObjectNode body) {
+        catalog.advance(Duration.ofMinutes(61));
+        lands(body);
+    }
+
+    private void assertKnownAsARerun(Reply reply) {
+        assertCannotTell(reply);
+        assertThat(TestCatalog.text(reply)).doesNotContain("may be deleting");
     }
 
     private static void assertLanded(Reply reply) {

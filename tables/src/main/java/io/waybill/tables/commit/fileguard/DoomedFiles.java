@@ -5,7 +5,9 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.Lineage.Landed;
+import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import java.time.Duration;
@@ -36,8 +38,8 @@ public final class DoomedFiles {
         byte[] deadline = new Packer()
                 .number(draft.nowMillis() + CLEAN_UP_TIME.toMillis())
                 .pack();
-        rows.putNote(keyOfTable(draft).pack(), deadline);
-        files.forEach(file -> rows.putNote(keyOf(draft, file).pack(), deadline));
+        rows.putNote(keyOfTable(draft.lineage()).pack(), deadline);
+        files.forEach(file -> rows.putNote(keyOf(draft.lineage(), file).pack(), deadline));
     }
 
     /**
@@ -45,12 +47,17 @@ public final class DoomedFiles {
      * the table, the file is then in use.
      */
     public static void requireNoneIn(Draft draft) {
-        if (!isPending(draft, keyOfTable(draft))) {
+        // A register has no earlier refs by which to show that its files are in use.
+        List<Lineage> originals = draft.lineage().hasNoHistory() ? List.of() : new Originals(draft.lineage()).tables();
+        List<Lineage> expiring = Stream.concat(Stream.of(draft.lineage()), originals.stream())
+                .filter(table -> isPending(draft, keyOfTable(table)))
+                .toList();
+        if (expiring.isEmpty()) {
             return;
         }
         Supplier<List<Long>> holders = Suppliers.memoize(() -> newestHeads(draft));
         for (String file : draft.restsOn()) {
-            if (isPending(draft, keyOf(draft, file))
+            if (expiring.stream().anyMatch(table -> isPending(draft, keyOf(table, file)))
                     && holders.get().stream()
                             .noneMatch(head -> FileGuard.isLive(draft.lineage(), head, file, draft.nowMillis()))) {
                 throw Refusal.cannotTell(
@@ -76,12 +83,12 @@ public final class DoomedFiles {
         return deadline != null && draft.nowMillis() < new Unpacker(deadline).number();
     }
 
-    private static Packer keyOfTable(Draft draft) {
-        return RowKind.FILE.of(draft.tableId());
+    private static Packer keyOfTable(Lineage table) {
+        return RowKind.FILE.of(table.tableId());
     }
 
     /** The flag sets it apart from the {@link FileGuard}'s note of the same file. */
-    private static Packer keyOf(Draft draft, String file) {
-        return FileId.of(file).write(keyOfTable(draft)).flag(true);
+    private static Packer keyOf(Lineage table, String file) {
+        return FileId.of(file).write(keyOfTable(table)).flag(true);
     }
 }
