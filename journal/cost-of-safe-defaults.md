@@ -55,3 +55,25 @@ These are the fixes of rank 2. The load is the same, cut to 40 s with 15 s of wa
 
 No cost shows, nobody gave up and no promise broke. On [a secured cluster with a kill](bugs/BR84-unchecked-peak.md), the median p99 went from 815 to 894 ms, with ranges that overlap.
 Neither load has PyIceberg's manifests, Flink's commits, the grant `append`, equality deletes or `auth.off`, where these fixes do most of their work. Each bug's page counts its extra requests and rows.
+
+## Many tables, 5982ddea against ce5fbdcd
+
+These are the fixes of rank 3 and of later finds, under the same load. The output that was kept lacks the commits' overall latency. The host was busiest in the first run of 5982ddea.
+
+| | 5982ddea | ce5fbdcd |
+| --- | --- | --- |
+| Overwrite p50, ms | 852; 604; 564 | 556; 558; 535 |
+| Load p99, ms | 457; 120; 99 | 96; 97; 93 |
+| CPU for a commit and its load, ms | 5.86; 5.94; 5.62 | 5.77; 5.70; 5.42 |
+| Requests to storage for them | 5.1; 5.3; 5.3 | 5.3; 5.3; 5.3 |
+
+No cost shows, and no promise broke. Each run went on with 35 s of `workloads/strict-beside-appends.json`, which meets the new turns:
+
+| | 5982ddea | ce5fbdcd |
+| --- | --- | --- |
+| Overwrites that land each second, of 1.7 offered | 0.1; 0.1; 0.1 | 0.2; 0.3; 0.2 |
+| Load p99, ms | 40; 59; 56 | 53; 35; 61 |
+| The loads' highest reported percentile, ms | 134; 254; 268 | 1,020; 130; 5,259 |
+
+Most of those overwrites truly conflict. In the second run of ce5fbdcd one keyless overwrite failed with a `RESTException`, whose cause was not traced. No fix was timed by itself.
+One run on a busy machine put a selective Python scan of three million rows at 0.94 s of CPU, from 0.07 s, since a filter that takes NaNs skips no row group.

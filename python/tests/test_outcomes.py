@@ -258,6 +258,16 @@ def test_another_delete_or_an_append_under_a_deletes_number_is_not_called_done(c
     assert ids(table) == [2]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An append is one of an overwrite's steps")
+def test_an_append_under_an_overwrites_number_is_not_called_done(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.append(rows(1))
+    table.overwrite(rows(2), snapshot_properties=RUN)
+
+    with pytest.raises(RESTError, match="another change"):
+        table.append(rows(3), RUN)
+
+
 def test_the_rerun_of_an_overwrite_that_found_no_rows_is_done(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
     with pytest.warns(UserWarning, match="did not match any records"):
