@@ -12,6 +12,7 @@ import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.tables.cleanup.FootprintScan;
 import io.waybill.tables.commit.Encryption;
@@ -22,6 +23,7 @@ import io.waybill.tables.state.Grace;
 import io.waybill.tables.state.Head;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Unreadable;
 import java.time.Duration;
@@ -234,9 +236,13 @@ public final class Footprints {
 
     private static FootprintScan scan(TableState table, Overlay rows, Ledger ledger, Warehouse warehouse) {
         FootprintScan scan = new FootprintScan(table, rows, warehouse);
-        scan.readHistory();
-        Parallel.await(ledger.sync());
-        scan.readHeadsOf(requireNonNullElse(TableState.read(ledger, table.id(), null), table));
+        try {
+            scan.readHistory();
+            Parallel.await(ledger.sync());
+            scan.readHeadsOf(requireNonNullElse(TableState.read(ledger, table.id(), null), table));
+        } catch (Superseded _) {
+            throw new UnavailableException("A table's snapshots expired while the catalog read them. Try again");
+        }
         return scan;
     }
 
