@@ -1,6 +1,6 @@
 # Python's filters compare with another number
 
-- **Found by** the tester `t-rows`, a model. The quoted numbers and decimals were found by reading, and the partitions by the seeded test.
+- **Found by** a model, as a tester. The quoted numbers and decimals were found by reading, and the partitions by the seeded test.
 - **Showed:** `delete("kg >= 2.4")` took an integer 2. `delete("f > 0.1")` dropped a file with a `float` 0.1, and `f = 0.1` missed it. A scan by `kg = 0.1` missed a `double` partition of 0.1.
 - **Cause:** PyIceberg converts a literal to its column's type and keeps the operator. It rounds fractions, takes a quoted integer through a double, and leaves a `float`'s literal at 64 bits for bounds but not for rows.
   Its compiled Avro decoder also rounds every double to 32 bits.

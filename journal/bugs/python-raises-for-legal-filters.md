@@ -1,6 +1,6 @@
 # Python raises for legal filters and times
 
-**Found by** the developer `py` and the tester `v-py`, both models. All come from PyIceberg or Arrow. The tests are in `test_filters.py`.
+**Found by** two models, a developer and a tester. All come from PyIceberg or Arrow. The tests are in `test_filters.py`.
 
 | Raised for | Cause | State |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Python's scans misjudge nulls, NaNs, defaults and prefixes
 
-- **Found by** the tester `t-rows`, a model. The NaNs and `not in` were found during the fix.
+- **Found by** a model, as a tester. The NaNs and `not in` were found during the fix.
 
 | Showed | Cause in PyIceberg | Fix |
 | --- | --- | --- |

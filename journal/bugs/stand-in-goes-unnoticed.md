@@ -1,6 +1,6 @@
 # A cluster did not notice that another had run in its place
 
-- **Found by** the testers `v-restore`, `v2-return` and `t-ops`, all models, on real processes.
+- **Found by** three models, as testers, on real processes.
 - **Showed:** after going back to the old nodes, loads named deleted files, keys were applied again and a removed principal read again. The successor had been made by 60f72f1d, or from a backup without a takeover.
 - **Cause:** such a successor writes nothing that names the cluster which it replaces, except a notice that the operator deletes.
 - **Fix:** every release writes background marks, and storage dates them. A starting node looks for a stopped cluster whose last mark is over 3 s later than its own cluster's, and widens the gap for it (`StandIns`).

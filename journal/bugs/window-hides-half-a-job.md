@@ -1,6 +1,6 @@
 # Under a window, Spark publishes half of a job
 
-- **Found by** the tester `t-rows`, a model.
+- **Found by** a model, as a tester.
 - **Showed:** a job staged two snapshots under one `wap.id`, and the first left the window. Stock Spark's `publish_changes` published the second and succeeded. Without a window it refuses the id as not unique.
 - **Cause:** Spark counts the snapshots that it is shown. The catalog looked among the hidden ones only for an earlier publication.
 - **Fix:** in the same pass, `Publication` refuses a stock Java client with 422 if a hidden snapshot that no ref names was staged under that id. A fast-forward counts too.
