@@ -34,7 +34,7 @@ COLUMNS: dict[str, tuple[pa.DataType, list[Any], list[Any]]] = {
     "whole": (pa.int32(), [-1, 0, 1, 2, 3, 2**31 - 1], WHOLE),
     "single": (pa.float32(), [0.1, 0.7, 5, math.inf, math.nan], REAL),
     "widened": (pa.float32(), [0.1, 0.7, 5, math.inf], REAL),
-    "price": (pa.decimal128(5, 1), [Decimal("0.1"), Decimal("0.2")], [0.1, 0.14, 0.15, 0.2, 1]),
+    "price": (pa.decimal128(5, 1), [Decimal("0.1"), Decimal("0.2")], [0.1, 0.14, 0.15, 0.2, 1, 10**4, -(10**40)]),
     "text": (pa.string(), ["a", "ab", "abc", "abd", "b"], ["a", "ab", "abc", "c"]),
     "added": (pa.int64(), [1, 2, 3], WHOLE),
 }
@@ -130,12 +130,13 @@ def test_an_upsert_finds_a_key_of_zero(cluster: Cluster, name: str, old: float, 
         ("price >= 1.505", [3]),
         ("price > -0.015", [1, 2, 3]),
         ("price < 999.999", [1, 2, 3]),
-        pytest.param(
-            "price < 5000",
-            [1, 2, 3],
-            id="too-large",
-            marks=pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="Arrow is given the column's type"),
-        ),
+        ("price < 5000", [1, 2, 3]),
+        ("price >= 1000", []),
+        ("price > -1000", [1, 2, 3]),
+        ("price != 1000", [1, 2, 3]),
+        ("price in (999.99, 1000.0)", [3]),
+        ("price not in (1000, -1000)", [1, 2, 3]),
+        ("price = 1000 or price <= -1000 or price > 1000 or id = 2", [2]),
     ],
 )
 def test_a_decimal_is_compared_with_a_number_of_any_scale(
@@ -203,13 +204,14 @@ def test_a_filter_finds_a_uuid(cluster: Cluster, name: str) -> None:
     assert_takes(table_of(pa.table({"id": [1, 2], "key": keys}), cluster, name), f"key = '{UUID(int=2)}'", [2])
 
 
-@pytest.mark.xfail(strict=True, raises=OverflowError, reason="PyIceberg looks for the partition of the next day")
 def test_a_filter_by_the_last_date_finds_its_partitions(cluster: Cluster, name: str) -> None:
     table = ours(*cluster.uris).create_table(name, pa.schema({"id": pa.int64(), "due": pa.date32()}))
     table.update_spec().add_field("due", YearTransform()).commit()
     add_file(table, stored_rows(table, [{"id": 1, "due": date(2020, 1, 1)}]), 1, partition=Record(50))
 
-    assert_selects(table, "due <= '9999-12-31'", [1])
+    assert_takes(table, "due > '9999-12-31' or due < '0001-01-01'", [])
+    assert_selects(table, "due >= '0001-01-01'", [1])
+    assert_takes(table, "due <= '9999-12-31'", [1])
 
 
 @pytest.mark.xfail(strict=True, raises=pa.ArrowInvalid, reason="Arrow reads ORC's times as nanoseconds")

@@ -10,6 +10,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from pyiceberg import expressions as e
 from pyiceberg.expressions import BooleanExpression, BoundIsNaN, BoundTerm
 from pyiceberg.expressions.visitors import bind
 from pyiceberg.io import FileIO
@@ -28,6 +29,7 @@ from pyiceberg.table.metadata import TableMetadata
 from pyiceberg.transforms import IdentityTransform, VoidTransform
 from pyiceberg.types import (
     BinaryType,
+    DecimalType,
     DoubleType,
     FixedType,
     FloatType,
@@ -245,10 +247,25 @@ def _bind(schema: Schema, rows: BooleanExpression, case_sensitive: bool) -> Bool
     return bind(schema, for_scan(rows, schema, case_sensitive), case_sensitive)
 
 
+def _exceeds(value: Any, column: BoundTerm) -> bool:
+    """Whether a number has more digits than its decimal column, in whose type Arrow would be given it."""
+    kind = column.ref().field.field_type
+    return isinstance(kind, DecimalType) and bool(value.copy_abs() >= 10 ** (kind.precision - kind.scale))
+
+
 class _ToArrow(stock._ConvertToArrowExpression):
+    def visit_bound_predicate(self, predicate: e.BoundPredicate) -> pc.Expression:
+        if not isinstance(predicate, e.BoundLiteralPredicate) or not _exceeds(predicate.literal.value, predicate.term):
+            return super().visit_bound_predicate(predicate)
+        below, above = e.BoundLessThan | e.BoundLessThanOrEqual, e.BoundGreaterThan | e.BoundGreaterThanOrEqual
+        always = isinstance(predicate, e.BoundNotEqualTo | (below if predicate.literal.value > 0 else above))
+        column = pc.field(self._get_field_name(predicate.term))
+        # Unlike a constant, this is unknown for a null.
+        return (pc.equal if always else pc.not_equal)(column, column)
+
     def visit_in(self, term: BoundTerm, literals: set[Any]) -> pc.Expression:
         """Arrow's sets tell 0.0 from -0.0, and it takes a row group of zeros for the latter."""
-        among = super().visit_in(term, literals)
+        among = super().visit_in(term, {each for each in literals if not _exceeds(each, term)})
         if isinstance(term.ref().field.field_type, FloatType | DoubleType) and 0 in literals:
             return among | (pc.field(self._get_field_name(term)) == 0)
         return among

@@ -5,6 +5,7 @@ See journal/correcting-pyiceberg.md.
 """
 
 import struct
+from collections.abc import Callable
 from typing import Any
 
 from pyiceberg.avro.reader import DoubleReader
@@ -20,7 +21,7 @@ from pyiceberg.expressions import (
 )
 from pyiceberg.expressions.visitors import _ColumnNameTranslator, _InclusiveMetricsEvaluator, _StrictMetricsEvaluator
 from pyiceberg.partitioning import _to_partition_representation
-from pyiceberg.transforms import TruncateTransform
+from pyiceberg.transforms import TimeTransform, TruncateTransform
 from pyiceberg.types import DoubleType, FloatType, LongType
 
 from waybill.literals import as_float, bind_comparison, bind_set
@@ -36,6 +37,21 @@ def _project(truncate: TruncateTransform[Any], name: str, pred: BoundPredicate) 
     if isinstance(pred, BoundNotStartsWith) and len(pred.literal.value) > truncate.width:
         return None
     return _stock_project(truncate, name, pred)
+
+
+def _within_calendar(project: Callable[..., UnboundPredicate | None]) -> Callable[..., UnboundPredicate | None]:
+    """PyIceberg asks for the partition of a literal's neighbour, which Python's calendar may lack.
+
+    Without a projection, the files' bounds and rows decide.
+    """
+
+    def projected(transform: TimeTransform[Any], name: str, pred: BoundPredicate) -> UnboundPredicate | None:
+        try:
+            return project(transform, name, pred)
+        except OverflowError:
+            return None
+
+    return projected
 
 
 def _translate(file: _ColumnNameTranslator, predicate: BoundPredicate) -> BooleanExpression:
@@ -65,6 +81,8 @@ def install() -> None:
     LiteralPredicate.bind = bind_comparison  # type: ignore
     SetPredicate.bind = bind_set  # type: ignore
     TruncateTransform.project = _project  # type: ignore
+    TimeTransform.project = _within_calendar(TimeTransform.project)  # type: ignore
+    TimeTransform.strict_project = _within_calendar(TimeTransform.strict_project)  # type: ignore
     _ColumnNameTranslator.visit_bound_predicate = _translate  # type: ignore
     _InclusiveMetricsEvaluator.visit_is_null = _may_be_null  # type: ignore
     _StrictMetricsEvaluator.visit_bound_predicate = _all_match  # type: ignore
