@@ -22,6 +22,18 @@
 That was built, with each standard commit landing on copies of its checked list and manifests. It had not passed its tests, and was left out.
 It would not cover manifests from before it or from a register, nor those that `OrphanedSnapshot` takes for its base's.
 
+With copies made for every commit, 9 of the 54 cases of `ManagedTablesTest` fail. The causes are read from the failures and the change, and were not traced.
+
+| Cases | What fails | Likely cause |
+| --- | --- | --- |
+| 6 | Storage keeps other files than the table reaches, writers' manifests among them | No snapshot names an original any more, so no expiry finds it. It waits as a discarded file |
+| 1 | A dry run's report lacks a writer's manifest | The same |
+| 1 | An erased row's file goes two hours before the test's worst case | Not found |
+| 1 | A snapshot that lists an expired one's manifest gets 422, not 409 | Not found |
+
+It stays out. It changes which files every delegated commit lands with, and when they are deleted, and two failures are unexplained.
+It also binds no writer that has keys of its own, so the bug would stay open.
+
 A reader with delegated access cannot open the foreign files, since its own access covers only the table's directories.
 
 **Test.** `ConfinedWritersTest.aManifestThatIsOverwrittenLaterBringsInNoForeignFile`.

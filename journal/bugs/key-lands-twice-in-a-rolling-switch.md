@@ -10,5 +10,6 @@
 - **Cost:** one more condition and two row reads for a principal's change with a key. Under `auth.off`, a second log entry and a look-up for each principal. Up to 65,536 rows of a new kind. While nodes differ, a principal gets 419 if another key moves its fence. Not measured.
 - **A wrong suspicion:** that the search misses a provider's principal whom no grant names. `KeySearch.remember` records each before its change (`OpenAccessTest.theKeyOfAProvidersPrincipalThatNoGrantNamesLandsOnce`).
 - **Left:** a node of 60f72f1d neither opens keys nor heeds fences, so finish an upgrade before such a switch. No test shows that yet.
+  One that sent a key to a new open node, and afterwards to a secured node of 60f72f1d, saw it applied once. So the two sendings probably have to overlap.
   A new open node could occupy the key for every principal. That takes a log entry for each, and does nothing where the old node is the open one, so it was not built.
 - **Test:** `OpenAccessTest.aKeyThatIsUnderWayAtAnOpenAndASecuredNodeLandsOnce`.
