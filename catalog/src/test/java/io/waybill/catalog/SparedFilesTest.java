@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
@@ -15,6 +16,7 @@ import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Warehouse;
@@ -65,6 +67,41 @@ class SparedFilesTest extends OnOneTable {
         land(Prepared.append(table, Lake.file(table)));
         Footprints.complete(catalog.ledger);
         Footprints.survey(catalog.ledger, warehouse(), Duration.ofMinutes(5));
+    }
+
+    @Test
+    void aSurveyThatAnExpiryOvertakesAsksForARetryAndLeavesItsTableMarked() {
+        long first = table.currentSnapshot().snapshotId();
+        table.updateStatistics()
+                .setStatistics(new GenericStatisticsFile(first, shared.location(), 1, 1, List.of()))
+                .commit();
+        land(Prepared.append(table, Lake.file(table)));
+        long tableId = Names.tableId(catalog.ledger.rows().get(Names.key(NAME)));
+        byte[] mark = Footprint.unknownKey(tableId);
+        Overlay rows = new Overlay(catalog.ledger.rows(), List.of());
+        Footprint.addUnknown(rows, tableId);
+        catalog.ledger
+                .propose(new Command(null, List.of(), List.copyOf(rows.edits().all())))
+                .join();
+        WatchedNode surveyor = new WatchedNode(catalog);
+        surveyor.beforeReading = () -> {
+            // It has read the table's head twice, and now turns to the lists of that version.
+            if (surveyor.readings.get() == 3) {
+                table.expireSnapshots()
+                        .expireSnapshotId(first)
+                        .deleteWith(_ -> {})
+                        .commit();
+            }
+        };
+
+        assertThatThrownBy(() -> Footprints.survey(surveyor.ledger, warehouse(), Duration.ofMinutes(5)))
+                .isInstanceOf(UnavailableException.class)
+                .hasMessageContaining("Try again");
+        assertThat(catalog.ledger.rows().get(mark)).isNotNull();
+
+        assertThat(Footprints.survey(surveyor.ledger, warehouse(), Duration.ofMinutes(5)))
+                .isTrue();
+        assertThat(catalog.ledger.rows().get(mark)).isNull();
     }
 
     @ParameterizedTest

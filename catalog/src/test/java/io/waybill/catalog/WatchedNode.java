@@ -24,6 +24,7 @@ final class WatchedNode {
     volatile Consumer<byte[]> afterRow = _ -> {};
     volatile Runnable afterScan = () -> {};
     volatile Runnable beforeProposal = () -> {};
+    volatile Runnable beforeReading = () -> {};
     /** How often it has read rows at one position, as it does for a table or a history that is not cached. */
     final AtomicInteger readings = new AtomicInteger();
 
@@ -84,6 +85,7 @@ final class WatchedNode {
             }
             if (method.equals("read")) {
                 readings.incrementAndGet();
+                beforeReading.run();
                 return catalog.ledger.read(
                         view -> call.<Function<Rows, ?>>argument(0).apply(counted(view)));
             }
