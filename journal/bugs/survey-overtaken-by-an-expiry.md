@@ -8,4 +8,4 @@
 
 **Fix.** The scan reports that as unavailability, so its caller tries again.
 
-**Test.** None holds the race open. Later commits moved the seed's schedule, so the fix was not seen to cure it.
+**Test.** `SparedFilesTest.aSurveyThatAnExpiryOvertakesAsksForARetryAndLeavesItsTableMarked`.

@@ -167,7 +167,15 @@ final class Lane {
         int index = indexOf(link);
         if (index >= 0 && link.edits == null) {
             undecided.remove(index);
-        } else if (index >= 0) {
+        } else {
+            abandonFrom(link);
+        }
+    }
+
+    /** Takes a link out of the queue, with all behind it. */
+    synchronized void abandonFrom(Link link) {
+        int index = indexOf(link);
+        if (index >= 0) {
             undecided.subList(index, undecided.size()).clear();
             generation++;
         }

@@ -160,7 +160,13 @@ final class Step implements AutoCloseable {
     }
 
     private void leave(boolean landed) {
-        links.forEach(landed ? Lane::settle : Lane::abandon);
+        if (landed) {
+            links.forEach(Lane::settle);
+        } else {
+            // No step behind an unproposed one is proposed. If those stayed, each retry would queue behind the next to
+            // fail.
+            links.forEach(proposed.getNow(false) ? Lane::abandon : Lane::abandonFrom);
+        }
         links.clear();
         release(landed);
         applied.complete(landed);

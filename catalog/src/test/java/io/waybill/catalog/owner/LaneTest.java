@@ -97,6 +97,39 @@ class LaneTest {
     }
 
     @Test
+    void aRetryDoesNotQueueBehindTheRefusalsThatItsFirstAttemptDoomed() {
+        Step first = refusalOn(lane.tip());
+        Step behind = refusalOn(lane.tip());
+
+        first.close();
+
+        assertThatARetryOutlives(behind);
+    }
+
+    @Test
+    void aRetryDoesNotQueueBehindARefusalThatWasBeingBuiltAsItsFirstAttemptFailed() {
+        Step first = refusalOn(lane.tip());
+        Lane.Tip behindFirst = lane.tip();
+
+        first.close();
+
+        assertThatARetryOutlives(refusalOn(behindFirst));
+    }
+
+    private void assertThatARetryOutlives(Step doomed) {
+        Step retry = refusalOn(lane.tip());
+
+        assertThat(doomed.propose(ledger, null, null)).isInstanceOf(Verdict.Stale.class);
+        assertThat(retry.propose(ledger, null, null)).isInstanceOf(Verdict.Applied.class);
+    }
+
+    private Step refusalOn(Lane.Tip tip) {
+        Step step = step();
+        step.join(lane, tip, null);
+        return step;
+    }
+
+    @Test
     void aTransactionThatWaitsForASlotInOneQueueGivesUpItsSlotInAnother() {
         ManualClock clock = new ManualClock();
         Lane healthy = new Lane(1, ledger, new Waits(clock), _ -> {});
