@@ -2,6 +2,24 @@
 
 Each pair of builds ran in turn, three times, on a 32-vCPU AMD EPYC machine that ran nothing else. Blobs were slow: 25 ms at the median and 150 ms at p99. Cells list the runs in order.
 
+## All fixes together, 60f72f1d against d8b9cc73
+
+`workloads/peak-steady-slow-blobs.json`, cut to 45 s with 20 s of warm-up, with `--scale 0.4 --rehearse 20`. That is 1,600 commits and 1,600 loads a second. The few fixes after d8b9cc73 were not timed.
+
+| | 60f72f1d | d8b9cc73 |
+| --- | --- | --- |
+| Commit p50, ms | 163; 160; 159 | 194; 195; 199 |
+| Commit p99, ms | 660; 669; 668 | 711; 734; 724 |
+| The slowest commit, ms | 2,337; 2,306; 2,349 | 2,419; 7,700; 2,345 |
+| Append p99 of the worst group with Waybill's client, ms | 288; 276; 288 | 343; 354; 353 |
+| The same with stock clients | 628; 615; 592 | 626; 620; 619 |
+| Load p99, ms | 59; 49; 48 | 78; 82; 82 |
+| CPU for a commit and its load, ms | 4.44; 4.55; 4.55 | 4.70; 4.86; 5.42 |
+| Requests to storage for them | 4.9; 4.8; 4.9 | 5.3; 5.3; 5.3 |
+
+By the medians a commit costs 35 ms and 7% of CPU more, and the loads' p99 is 33 ms higher. Nobody gave up, no promise broke and there was no election.
+The run with a commit of 7.7 s waited for its host's CPUs five times as long as any other. We did not trace that commit.
+
 ## One hot table, 60f72f1d against 12870069
 
 `workloads/hot-defaults.json`, cut to 25 s with 5 s of warm-up, with `--defaults --processes 1 --rehearse 10`. It offers 62 commits a second, half from stock Flink sinks and half from stock Spark INSERTs.
