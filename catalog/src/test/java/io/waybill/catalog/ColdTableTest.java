@@ -2,6 +2,7 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.ledger.ForwardingLedger;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
@@ -192,7 +193,11 @@ class ColdTableTest {
         return snapshots.valueStream().map(it -> it.get("snapshot-id").asLong()).toList();
     }
 
-    private final class WatchedLedger implements Ledger {
+    private final class WatchedLedger extends ForwardingLedger {
+        WatchedLedger() {
+            super(catalog.ledger);
+        }
+
         @Override
         public <T> T read(Function<Rows, T> reader) {
             Runnable interruption = beforeNextRead;
@@ -204,31 +209,6 @@ class ColdTableTest {
         @Override
         public Rows rows() {
             return new CountedRows(catalog.ledger.rows(), rowsScanned);
-        }
-
-        @Override
-        public CompletableFuture<Verdict> propose(Command command) {
-            return catalog.ledger.propose(command);
-        }
-
-        @Override
-        public CompletableFuture<Void> sync() {
-            return catalog.ledger.sync();
-        }
-
-        @Override
-        public @Nullable KeyRecord record(UUID key) {
-            return catalog.ledger.record(key);
-        }
-
-        @Override
-        public long now() {
-            return catalog.ledger.now();
-        }
-
-        @Override
-        public long restoredAtMillis() {
-            return 0;
         }
     }
 

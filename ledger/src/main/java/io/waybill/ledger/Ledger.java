@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Futures fail with {@link UnavailableException} when no majority answers in bounded time. They may complete on the
  * ledger's own threads, so callers wait for them instead of chaining work onto them.
+ *
+ * <p>No method has a default, since a wrapper that left one out would drop a guard unnoticed.
  */
 public interface Ledger {
     /** How long an unseen key is accepted after it was minted, and how long a record answers after its decision. */
@@ -45,61 +47,45 @@ public interface Ledger {
      * committed, though {@link #sync} may succeed. After a long one it stays above 0 until {@link Standstills} has that.
      * It is also above 0 while the machines may have been paused or suspended.
      */
-    default long standstillMillis() {
-        return 0;
-    }
+    long standstillMillis();
 
     /**
      * This node's estimate of what {@link #now} would be if the log still moved. It is for what must end on time without
      * a majority too. Nothing that is stored may be dated by it, since it can step back.
      */
-    default long presentMillis() {
-        return now();
-    }
+    long presentMillis();
 
     /**
      * How far {@link #now} is behind a time that may be the true one, or 0 unless that is over five minutes. After
      * {@link #sync} it means that the ledger has stood still, or holds a jump back on which the clocks do not agree. A wait that
      * begins then is shorter by this much once the time catches up.
      */
-    default long possibleLagMillis() {
-        return 0;
-    }
+    long possibleLagMillis();
 
     /**
      * Completes once the archive holds every command that this node's rows include, so that no restore to its end undoes
      * them. It completes at once if the ledger keeps no archive.
      */
-    default CompletableFuture<Void> archived() {
-        return CompletableFuture.completedFuture(null);
-    }
+    CompletableFuture<Void> archived();
 
     /**
      * Completes once every other cluster can see that this one deletes files that became unused before a time. Call it
      * before a batch of deletions, and again afterwards, since a search in between may have found the files.
      */
-    default CompletableFuture<Void> noteDeletions(long horizonMillis) {
-        return CompletableFuture.completedFuture(null);
-    }
+    CompletableFuture<Void> noteDeletions(long horizonMillis);
 
     /** Returns once a cluster that replaces this one would learn of some holds. It may wait for storage. */
-    default void noteHolds(List<BackupHolds.Hold> holds) {}
+    void noteHolds(List<BackupHolds.Hold> holds);
 
     /** How far back the archive can restore the ledger, or 0 if there is none. */
-    default long restorableMillis() {
-        return 0;
-    }
+    long restorableMillis();
 
     /** When the ledger was restored from a backup, and so lost whatever came after it, or 0 if it never was. */
     long restoredAtMillis();
 
     /** The cluster's id, in hexadecimal digits. A restore makes a new one. Known after {@link #sync}. */
-    default String cluster() {
-        return Long.toHexString(restoredAtMillis());
-    }
+    String cluster();
 
     /** False from a restore until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
-    default boolean mayDeleteFiles() {
-        return restoredAtMillis() == 0 || Takeover.isRecorded(this);
-    }
+    boolean mayDeleteFiles();
 }

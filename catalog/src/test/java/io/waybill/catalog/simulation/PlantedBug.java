@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -34,7 +35,16 @@ enum PlantedBug {
         return new Buggy(ledger, this);
     }
 
-    private record Buggy(Ledger ledger, PlantedBug bug) implements Ledger {
+    private static final class Buggy extends ForwardingLedger {
+        private final Ledger ledger;
+        private final PlantedBug bug;
+
+        Buggy(Ledger ledger, PlantedBug bug) {
+            super(ledger);
+            this.ledger = ledger;
+            this.bug = bug;
+        }
+
         @Override
         public CompletableFuture<Verdict> propose(Command command) {
             Command keyless = new Command(null, command.conditions(), command.edits());
@@ -80,26 +90,6 @@ enum PlantedBug {
         public KeyRecord record(UUID key) {
             KeyRecord record = ledger.record(key);
             return record != null && isForgotten(record) ? null : record;
-        }
-
-        @Override
-        public Rows rows() {
-            return ledger.rows();
-        }
-
-        @Override
-        public <T> T read(Function<Rows, T> reader) {
-            return ledger.read(reader);
-        }
-
-        @Override
-        public long now() {
-            return ledger.now();
-        }
-
-        @Override
-        public long restoredAtMillis() {
-            return ledger.restoredAtMillis();
         }
 
         /** It does make sure that the key is undecided, and only leaves it so. */

@@ -6,6 +6,7 @@ import static io.waybill.catalog.simulation.Weather.Fault.REORDERED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.REPEATED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.UNKNOWN_OUTCOME;
 
+import io.waybill.ledger.memory.LoneLedger;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
@@ -23,7 +24,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 
 /** One node's ledger: the real state machine, following the log as badly as {@link Ledger}'s contract allows. */
-final class SimulatedLedger implements Ledger {
+final class SimulatedLedger extends LoneLedger {
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
     private final World world;

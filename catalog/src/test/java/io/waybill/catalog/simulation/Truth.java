@@ -2,6 +2,7 @@ package io.waybill.catalog.simulation;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.memory.LoneLedger;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
@@ -196,7 +197,13 @@ final class Truth {
         return version;
     }
 
-    private record Reader(Replica replica) implements Ledger {
+    private static final class Reader extends LoneLedger {
+        private final Replica replica;
+
+        Reader(Replica replica) {
+            this.replica = replica;
+        }
+
         @Override
         public CompletableFuture<Verdict> propose(Command command) {
             throw new UnsupportedOperationException("Reading the truth must not change it");

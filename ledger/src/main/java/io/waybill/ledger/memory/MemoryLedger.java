@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides each command at once, by the same rules as a replicated ledger. Every call sees the clock's latest time. */
-public final class MemoryLedger implements Ledger {
+public final class MemoryLedger extends LoneLedger {
     private final Replica replica = Replica.inMemory();
     private final LongSupplier clock;
 

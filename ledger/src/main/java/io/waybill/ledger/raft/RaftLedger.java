@@ -3,6 +3,7 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import io.waybill.ledger.Takeover;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -214,7 +215,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     @Override
     public boolean mayDeleteFiles() {
-        return replication.fence.isOpen() && !replication.upgradeHold.isOwed() && Ledger.super.mayDeleteFiles();
+        return replication.fence.isOpen() && !replication.upgradeHold.isOwed() && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
     }
 
     /**

@@ -1,5 +1,6 @@
 package io.waybill.harness.faults.node;
 
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.harness.faults.node.Switches.CrashPoint;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Ledger;

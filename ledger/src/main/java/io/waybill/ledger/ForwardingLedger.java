@@ -1,22 +1,16 @@
-package io.waybill.harness.faults.node;
+package io.waybill.ledger;
 
-import io.waybill.ledger.BackupHolds;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.KeyRecord;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Rows;
-import io.waybill.ledger.Verdict;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Passes everything on, so that a subclass overrides only what it spoils. */
-class ForwardingLedger implements Ledger {
+/** Passes everything on, so that a subclass overrides only what it changes. It is not abstract, so it can lack no method. */
+public class ForwardingLedger implements Ledger {
     private final Ledger real;
 
-    ForwardingLedger(Ledger real) {
+    protected ForwardingLedger(Ledger real) {
         this.real = real;
     }
 
@@ -93,5 +87,10 @@ class ForwardingLedger implements Ledger {
     @Override
     public String cluster() {
         return real.cluster();
+    }
+
+    @Override
+    public boolean mayDeleteFiles() {
+        return real.mayDeleteFiles();
     }
 }
