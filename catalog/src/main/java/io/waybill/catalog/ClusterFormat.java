@@ -1,8 +1,9 @@
 package io.waybill.catalog;
 
-import static io.waybill.tables.state.FormatRow.FIRST;
-import static io.waybill.tables.state.FormatRow.read;
+import static io.waybill.ledger.FormatLevel.numberIn;
 
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
@@ -11,7 +12,6 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.files.Parallel;
-import io.waybill.tables.state.FormatRow;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,14 +26,10 @@ import org.slf4j.LoggerFactory;
  * says otherwise, and nodes can be upgraded one at a time.
  */
 public final class ClusterFormat {
-    /**
-     * The newest format that this release knows. Releases up to 6335daf know only the first, and 60f72f1d the second. The
-     * third only shuts that one out after an upgrade, since it would ignore rows that guard keys and files.
-     */
-    public static final long NEWEST = 3;
+    public static final long NEWEST = FormatLevel.NEWEST.number();
 
     private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
-    private static final byte[] IN_FORCE = FormatRow.key();
+    private static final byte[] IN_FORCE = FormatLevel.key();
 
     private final Ledger ledger;
     private final String self;
@@ -48,17 +44,17 @@ public final class ClusterFormat {
 
     /** The format never falls, so rows that are out of date can only say too little. */
     public static long inForce(Rows rows) {
-        return read(rows.get(IN_FORCE));
+        return numberIn(rows.get(IN_FORCE));
     }
 
     /** The answer becomes a condition of the transaction. */
     public static long inForce(Transaction transaction) {
-        return read(transaction.get(IN_FORCE));
+        return numberIn(transaction.get(IN_FORCE));
     }
 
     /** Whether format 2 or a later one is in force, so that no member runs a release up to 6335daf. */
     public static boolean isPastFirst(Rows rows) {
-        return inForce(rows) > FIRST;
+        return inForce(rows) > 1;
     }
 
     /** Holds until the format first rises. */
@@ -83,7 +79,7 @@ public final class ClusterFormat {
         if (isPastFirst(ledger.rows()) || members.isEmpty() || !pastFirst.containsAll(members)) {
             return CompletableFuture.completedFuture(null);
         }
-        Edit second = new Edit.Put(IN_FORCE, new Packer().number(FIRST + 1).pack());
+        Edit second = new Edit.Put(IN_FORCE, new Packer().number(2).pack());
         return ledger.propose(new Command(null, List.of(isFirst()), List.of(second)));
     }
 
@@ -96,11 +92,11 @@ public final class ClusterFormat {
 
         Transaction transaction = new Transaction(ledger.rows());
         long shared = members.stream()
-                .mapToLong(id -> read(transaction.get(knownBy(id))))
+                .mapToLong(id -> numberIn(transaction.get(knownBy(id))))
                 .reduce(newest, Math::min);
-        if (read(transaction.get(knownBy(self))) != newest) {
+        if (numberIn(transaction.get(knownBy(self))) != newest) {
             transaction.put(knownBy(self), new Packer().number(newest).pack());
-        } else if (shared > read(transaction.get(IN_FORCE))) {
+        } else if (shared > numberIn(transaction.get(IN_FORCE))) {
             transaction.put(IN_FORCE, new Packer().number(shared).pack());
         } else {
             return;
@@ -109,6 +105,6 @@ public final class ClusterFormat {
     }
 
     private static byte[] knownBy(String member) {
-        return new Packer().tag('V').text(member).pack();
+        return KeyTag.FORMAT.key().text(member).pack();
     }
 }

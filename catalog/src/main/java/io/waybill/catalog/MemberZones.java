@@ -1,5 +1,6 @@
 package io.waybill.catalog;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
@@ -45,6 +46,6 @@ public final class MemberZones {
     }
 
     private static byte[] key(String member) {
-        return new Packer().tag('V').text(member).tag('z').pack();
+        return KeyTag.FORMAT.key().text(member).tag('z').pack();
     }
 }

@@ -4,12 +4,12 @@ import static io.waybill.catalog.IdBounds.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.ledger.FormatLevel;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.protocol.Checks;
-import io.waybill.tables.state.FormatRow;
 import java.util.List;
 import java.util.Map;
 import org.apache.iceberg.DataFile;
@@ -317,7 +317,7 @@ class DeleteReachTest {
     /** Release 60f72f1d takes no spec off the record, so its move leaves the same rows as an insert. */
     @Test
     void noDeleteMissesRowsThatAnOldNodeMovedDuringAnUpgrade() {
-        Edit mixed = new Edit.Put(FormatRow.key(), new Packer().number(2).pack());
+        Edit mixed = new Edit.Put(FormatLevel.key(), new Packer().number(2).pack());
         catalog.ledger.propose(new Command(null, List.of(), List.of(mixed))).join();
         assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
         table = catalog.create("t", Map.of());

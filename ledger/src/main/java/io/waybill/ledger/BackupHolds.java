@@ -107,6 +107,6 @@ public final class BackupHolds {
     }
 
     private static Packer prefix() {
-        return new Packer().tag('B');
+        return KeyTag.BACKUP_HOLD.key();
     }
 }

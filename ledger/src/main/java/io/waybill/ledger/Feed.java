@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * lapsed, and a reader cannot pass over one unawares.
  */
 public final class Feed {
-    private static final byte[] HEAD = new Packer().tag('e').pack();
+    private static final byte[] HEAD = KeyTag.FEED.key().pack();
 
     private Feed() {}
 

@@ -36,7 +36,7 @@ public record Gap(long endMillis, long filesMillis, long keysMillis) {
 
     /** The start of the keys of all rows about other clusters. */
     public static Packer prefix() {
-        return new Packer().tag(2);
+        return KeyTag.GAP.key();
     }
 
     /** Each call gives new times, since they also tell one gap from the next. */

@@ -77,6 +77,6 @@ public final class Standstills {
     }
 
     private static Packer prefix() {
-        return new Packer().tag('Z');
+        return KeyTag.STANDSTILL.key();
     }
 }

@@ -8,7 +8,7 @@ import java.util.List;
  * with tables that name files which this one has no more use for.
  */
 public final class Takeover {
-    private static final byte[] KEY = new Packer().tag('T').pack();
+    private static final byte[] KEY = KeyTag.TAKEOVER.key().pack();
 
     private Takeover() {}
 

@@ -3,6 +3,7 @@ package io.waybill.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.names.Homes;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
@@ -98,7 +99,7 @@ final class WarehouseSeals {
     }
 
     private byte[] key(String warehouse) {
-        Packer key = new Packer().tag('M').text(Homes.canonical(warehouse));
+        Packer key = KeyTag.SEAL.key().text(Homes.canonical(warehouse));
         return (scope == Scope.ARCHIVE ? key.text(ledger.cluster()) : key).pack();
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.catalog.keys;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -28,7 +29,7 @@ public final class KeylessSending {
 
     KeylessSending(UUID spareKey, Fingerprint request, Rows rows) {
         this.spareKey = spareKey;
-        Packer key = new Packer().tag('@').number(request.low() & (FENCES - 1)).tag('r');
+        Packer key = KeyTag.KEY_FENCE.key().number(request.low() & (FENCES - 1)).tag('r');
         this.fence = key.pack();
         this.note = key.fixed(request.high()).pack();
         this.earlierRefusal = rows.note(note);

@@ -1,5 +1,6 @@
 package io.waybill.catalog.keys;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -51,8 +52,7 @@ public final class OpenedKeys {
 
     /** Not among the rows of access control, any of which says that the cluster has had authentication. */
     private static byte[] fenceKey(UUID key) {
-        return new Packer()
-                .tag('@')
+        return KeyTag.KEY_FENCE.key()
                 .number(key.getLeastSignificantBits() & (FENCES - 1))
                 .pack();
     }

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.keys.Transaction;
@@ -27,7 +28,7 @@ public final class Creator {
     }
 
     public static Creator ofView(String uuid) {
-        return new Creator(new Packer().tag('O').text(uuid));
+        return new Creator(KeyTag.VIEW_CREATOR.key().text(uuid));
     }
 
     public void record(Transaction transaction, Caller caller) {

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
@@ -205,7 +206,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     }
 
     public static void forEach(Rows rows, Consumer<Dropped> visitor) {
-        scan(rows, new Packer().tag('x'), visitor);
+        scan(rows, KeyTag.DROPPED.key(), visitor);
     }
 
     private static byte[] timeKey(long tableId) {
@@ -225,7 +226,7 @@ public record Dropped(TableIdentifier name, long tableId, long atMillis, boolean
     }
 
     private static Packer prefix(TableIdentifier name) {
-        return Names.write(name, new Packer().tag('x'));
+        return Names.write(name, KeyTag.DROPPED.key());
     }
 
     private static void scan(Rows rows, Packer prefix, Consumer<Dropped> visitor) {

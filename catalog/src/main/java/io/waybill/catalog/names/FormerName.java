@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -29,11 +30,11 @@ public record FormerName(TableIdentifier name, long atMillis, long tableId) {
     }
 
     public static List<FormerName> all(Rows rows) {
-        return scan(rows, new Packer().tag('f'));
+        return scan(rows, KeyTag.FORMER_NAME.key());
     }
 
     private static Packer prefix(TableIdentifier name) {
-        return Names.write(name, new Packer().tag('f'));
+        return Names.write(name, KeyTag.FORMER_NAME.key());
     }
 
     private static List<FormerName> scan(Rows rows, Packer prefix) {

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -12,7 +13,7 @@ public final class GrantKeys {
 
     /** The row that gets a new value with every change of access. */
     public static byte[] version() {
-        return new Packer().tag('A').tag('v').pack();
+        return KeyTag.ACCESS.key().tag('v').pack();
     }
 
     public static Packer heldBy(String holder) {
@@ -43,6 +44,6 @@ public final class GrantKeys {
     }
 
     private static Packer all() {
-        return new Packer().tag('A').tag('g');
+        return KeyTag.ACCESS.key().tag('g');
     }
 }

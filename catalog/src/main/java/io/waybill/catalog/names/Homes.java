@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.keys.Transaction;
@@ -103,7 +104,7 @@ public final class Homes {
     }
 
     private static byte[] stagedKey(String location) {
-        return new Packer().tag('h').text(canonical(location)).pack();
+        return KeyTag.STAGED_HOME.key().text(canonical(location)).pack();
     }
 
     private static byte[] stagedRow(TableIdentifier name) {
@@ -127,7 +128,7 @@ public final class Homes {
     }
 
     private static byte[] keptKey(String location) {
-        return new Packer().tag('H').text(canonical(location)).pack();
+        return KeyTag.USED_HOME.key().text(canonical(location)).pack();
     }
 
     /** One spelling for each directory. */

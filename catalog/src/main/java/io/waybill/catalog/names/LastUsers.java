@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Edit;
@@ -60,6 +61,6 @@ public record LastUsers(TableIdentifier name, String uuid) {
     }
 
     private Packer prefix() {
-        return Names.write(name, new Packer().tag('A').tag('u')).text(uuid);
+        return Names.write(name, KeyTag.ACCESS.key().tag('u')).text(uuid);
     }
 }

@@ -3,6 +3,7 @@ package io.waybill.catalog.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
@@ -250,7 +251,7 @@ public record LeftGrants(Transaction transaction, Name name) {
     }
 
     private Packer promises() {
-        return Names.write(name.namespace, new Packer().tag('A').tag('w')).text(name.table);
+        return Names.write(name.namespace, KeyTag.ACCESS.key().tag('w')).text(name.table);
     }
 
     private static byte[] rowOf(String text) {
@@ -258,6 +259,6 @@ public record LeftGrants(Transaction transaction, Name name) {
     }
 
     private static Packer prefix(Name name) {
-        return Names.write(name.namespace, new Packer().tag('A').tag('l')).text(name.table);
+        return Names.write(name.namespace, KeyTag.ACCESS.key().tag('l')).text(name.table);
     }
 }

@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -39,11 +40,11 @@ public final class Names {
     }
 
     public static Packer namesIn(Namespace namespace) {
-        return write(namespace, new Packer().tag('n'));
+        return write(namespace, KeyTag.NAME.key());
     }
 
     static Packer childrenOf(Namespace namespace) {
-        return write(namespace, new Packer().tag('s'));
+        return write(namespace, KeyTag.NAMESPACE.key());
     }
 
     /** Visits the name and id of each table in a namespace. */
@@ -62,7 +63,7 @@ public final class Names {
 
     /** Visits the name and row of each view in the catalog. */
     public static void forEachView(Rows rows, BiConsumer<TableIdentifier, byte[]> visitor) {
-        Packer all = new Packer().tag('n');
+        Packer all = KeyTag.NAME.key();
         rows.scan(all.pack(), all.packEnd(), (key, row) -> {
             if (kindOf(row) == Kind.VIEW) {
                 visitor.accept(ofKey(key).orElseThrow(), row);
@@ -97,7 +98,7 @@ public final class Names {
     /** The name of the table or view whose row has this key, unless it is another kind of row. */
     static Optional<TableIdentifier> ofKey(byte[] key) {
         Unpacker in = new Unpacker(key);
-        return in.tag() == 'n'
+        return in.tag() == KeyTag.NAME.value()
                 ? Optional.of(TableIdentifier.of(readNamespace(in), new String(in.rest(), UTF_8)))
                 : Optional.empty();
     }

@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The operations on namespaces. A namespace's row is its properties as JSON, and the empty namespace stands for the catalog. */
 public final class Namespaces {
-    private static final byte[] CATALOG = new Packer().tag('P').pack();
+    private static final byte[] CATALOG = KeyTag.CATALOG_PROPERTIES.key().pack();
     private static final int MAX_BYTES = 1 << 20;
 
     private Namespaces() {}

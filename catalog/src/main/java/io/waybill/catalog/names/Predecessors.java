@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -157,6 +158,6 @@ public final class Predecessors {
     }
 
     private static byte[] erasedKey(String uuid) {
-        return new Packer().tag('Y').text(uuid.toLowerCase(Locale.ROOT)).pack();
+        return KeyTag.ERASED.key().text(uuid.toLowerCase(Locale.ROOT)).pack();
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.catalog.names;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -29,7 +30,7 @@ public final class Uuids {
     }
 
     static boolean any(Transaction transaction) {
-        return transaction.hasRowsUnder(new Packer().tag('u'));
+        return transaction.hasRowsUnder(KeyTag.UUID.key());
     }
 
     /** Dropped tables count until they are erased. */
@@ -38,7 +39,7 @@ public final class Uuids {
     }
 
     public static List<Long> allTables(Rows rows) {
-        return scan(rows, new Packer().tag('u'));
+        return scan(rows, KeyTag.UUID.key());
     }
 
     private static List<Long> scan(Rows rows, Packer prefix) {
@@ -48,6 +49,6 @@ public final class Uuids {
     }
 
     private static Packer prefix(String uuid) {
-        return new Packer().tag('u').text(uuid.toLowerCase(Locale.ROOT));
+        return KeyTag.UUID.key().text(uuid.toLowerCase(Locale.ROOT));
     }
 }

@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
@@ -51,7 +52,7 @@ public record ViewDirectory(TableIdentifier view, String directory) {
     }
 
     private static Packer below(String directory) {
-        return new Packer().tag('v').raw((directory + "/").getBytes(UTF_8));
+        return KeyTag.VIEW_DIRECTORY.key().raw((directory + "/").getBytes(UTF_8));
     }
 
     /** A node of an earlier release leaves the row behind when it drops the view. */

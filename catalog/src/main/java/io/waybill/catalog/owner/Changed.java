@@ -1,5 +1,6 @@
 package io.waybill.catalog.owner;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Condition;
@@ -44,6 +45,6 @@ public record Changed(long tableId, TableIdentifier name) {
     }
 
     private static Packer prefix() {
-        return new Packer().tag('d');
+        return KeyTag.CHANGED.key();
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.catalog.turns;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
@@ -32,8 +33,7 @@ record ClaimNote(long atMillis, boolean owed, Duration need) {
     }
 
     private static byte[] key(Claimant claimant) {
-        return new Packer()
-                .tag('Q')
+        return KeyTag.TURN_CLAIM.key()
                 .bytes(Names.key(claimant.table()))
                 .text(claimant.client())
                 .pack();

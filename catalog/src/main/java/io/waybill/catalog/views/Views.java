@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Caller;
@@ -232,8 +233,7 @@ public final class Views {
 
     /** The row with a dropped view's last version, so that a second import does not bring an earlier one back. */
     private static byte[] droppedKey(ViewMetadata view) {
-        return new Packer()
-                .tag('Y')
+        return KeyTag.ERASED.key()
                 .text(view.uuid().toLowerCase(Locale.ROOT))
                 .tag('v')
                 .pack();

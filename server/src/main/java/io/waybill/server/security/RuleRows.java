@@ -2,6 +2,7 @@ package io.waybill.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.waybill.catalog.ClusterFormat;
@@ -120,7 +121,7 @@ final class RuleRows {
     }
 
     static boolean isSecured(Rows rows) {
-        Packer all = new Packer().tag('A');
+        Packer all = KeyTag.ACCESS.key();
         return !new Condition.Empty(all.pack(), all.packEnd()).holds(rows);
     }
 
@@ -180,6 +181,6 @@ final class RuleRows {
     }
 
     private static Packer kind(char kind) {
-        return new Packer().tag('A').tag(kind);
+        return KeyTag.ACCESS.key().tag(kind);
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.tables.cleanup;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
@@ -80,7 +81,7 @@ record LockedBatch(long id, long untilMillis, boolean isOpen) {
 
     /** These are under a tag of their own, so that a scan of the locks reads no large row. */
     private byte[] filesKey() {
-        return new Packer().tag('G').fixed(id).pack();
+        return KeyTag.LOCKED_FILES.key().fixed(id).pack();
     }
 
     private static byte[] key(long id) {

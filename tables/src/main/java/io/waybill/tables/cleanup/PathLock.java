@@ -1,5 +1,6 @@
 package io.waybill.tables.cleanup;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
@@ -40,6 +41,6 @@ record PathLock(long path, long untilMillis) {
     }
 
     static Packer prefix() {
-        return new Packer().tag('D');
+        return KeyTag.DELETION_LOCK.key();
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.tables.cleanup;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
@@ -74,6 +75,6 @@ public final class UnfinishedDeletions {
     }
 
     private static Packer prefix() {
-        return new Packer().tag('E');
+        return KeyTag.UNFINISHED_DELETION.key();
     }
 }

@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
@@ -77,6 +78,6 @@ public final class CheckRow {
     }
 
     private static Packer prefix() {
-        return new Packer().tag('r');
+        return KeyTag.CHECKED.key();
     }
 }

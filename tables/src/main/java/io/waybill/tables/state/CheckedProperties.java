@@ -2,6 +2,7 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
@@ -31,7 +32,7 @@ public final class CheckedProperties {
 
     /** The row which says that the cluster has authentication. Without it, everyone is an admin. */
     public static byte[] securedKey() {
-        return new Packer().tag('A').tag('s').pack();
+        return KeyTag.ACCESS.key().tag('s').pack();
     }
 
     /** For a caller that is no admin of the catalog. It may remove one, which leaves each client to its own. */

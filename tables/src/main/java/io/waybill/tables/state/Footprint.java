@@ -3,6 +3,7 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.waybill.ledger.Condition;
@@ -43,7 +44,7 @@ public final class Footprint {
 
     /** The row that says that every table has been entered. */
     public static byte[] completeKey() {
-        return new Packer().tag('L').pack();
+        return KeyTag.FOOTPRINT.key().pack();
     }
 
     /** That row's value. The first edition had neither statistics nor unreadable tables, and left it empty. */
@@ -430,6 +431,6 @@ public final class Footprint {
     }
 
     private static Packer below(String directory) {
-        return new Packer().tag('L').raw((Locations.canonical(directory) + "/").getBytes(UTF_8));
+        return KeyTag.FOOTPRINT.key().raw((Locations.canonical(directory) + "/").getBytes(UTF_8));
     }
 }

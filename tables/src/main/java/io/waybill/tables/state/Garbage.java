@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -49,6 +50,6 @@ public record Garbage(
     }
 
     private static Packer due(long atMillis) {
-        return new Packer().tag('g').fixed(atMillis);
+        return KeyTag.GARBAGE.key().fixed(atMillis);
     }
 }

@@ -1,14 +1,13 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.FormatLevel;
+
 /**
  * The partition specs that have lost no rows since they were the table's newest, at its first snapshot or at a sink's
  * delete. What a later spec holds was then inserted there, and not moved. A spec is intact only on record, so one whose
  * past went unseen is not.
  */
 public final class IntactSpecs {
-    /** Under an earlier cluster format, a node of release 60f72f1d could move rows and leave the record standing. */
-    private static final long SINCE_FORMAT = 3;
-
     private IntactSpecs() {}
 
     public static boolean contain(Draft draft, int spec) {
@@ -21,7 +20,7 @@ public final class IntactSpecs {
         if (spec == table.defaultSpecId()
                 && table.spec().isPartitioned()
                 && table.specs().stream().allMatch(it -> it.specId() <= spec)
-                && FormatRow.read(draft.lineage().rows().get(FormatRow.key())) >= SINCE_FORMAT
+                && FormatLevel.numberIn(draft.lineage().rows().get(FormatLevel.key())) >= 3
                 && !contain(draft, spec)) {
             draft.lineage().rows().put(key(draft, spec), new byte[0]);
         }

@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -88,7 +89,7 @@ public enum RowKind {
 
     /** The start of all of a table's keys. */
     public static Packer table(long tableId) {
-        return new Packer().tag('t').number(tableId);
+        return KeyTag.TABLE.key().number(tableId);
     }
 
     public Packer of(long tableId) {

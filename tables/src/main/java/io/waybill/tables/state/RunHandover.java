@@ -1,5 +1,6 @@
 package io.waybill.tables.state;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -147,6 +148,6 @@ public final class RunHandover {
     }
 
     private static Packer prefix(String uuid) {
-        return new Packer().tag('N').text(uuid.toLowerCase(Locale.ROOT));
+        return KeyTag.RUN_HANDOVER.key().text(uuid.toLowerCase(Locale.ROOT));
     }
 }

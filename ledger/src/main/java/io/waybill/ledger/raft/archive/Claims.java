@@ -3,6 +3,7 @@ package io.waybill.ledger.raft.archive;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
@@ -28,7 +29,6 @@ final class Claims {
 
     private static final String FOLDER = "claims/";
     private static final Pattern NAME = Pattern.compile(FOLDER + "(\\d{1,18})-(\\d{1,18})");
-    private static final int ROW_TAG = 1;
 
     private final Ledger ledger;
     private final byte[] site;
@@ -48,7 +48,7 @@ final class Claims {
         }
 
         byte[] key() {
-            return new Packer().tag(ROW_TAG).fixed(term).fixed(nonce).pack();
+            return KeyTag.ARCHIVE_CLAIM.key().fixed(term).fixed(nonce).pack();
         }
     }
 
@@ -63,8 +63,8 @@ final class Claims {
         List<byte[]> sites = new ArrayList<>();
         ledger.rows()
                 .scan(
-                        new Packer().tag(ROW_TAG).pack(),
-                        new Packer().tag(ROW_TAG).packEnd(),
+                        KeyTag.ARCHIVE_CLAIM.key().pack(),
+                        KeyTag.ARCHIVE_CLAIM.key().packEnd(),
                         (_, row) -> sites.add(row));
         return sites.stream().anyMatch(each -> Arrays.equals(each, site))
                 || (!sites.isEmpty() && sites.stream().allMatch(each -> each.length == 0));

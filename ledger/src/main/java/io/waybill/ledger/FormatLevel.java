@@ -1,0 +1,52 @@
+package io.waybill.ledger;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cluster's formats: what its nodes may write, to the ledger and to each other. One comes into force once every member
+ * runs a release that knows it, and never goes out of force. So rows that are out of date can only say too little.
+ *
+ * <p>To write something that the release before would misread, or must not ignore, add a predicate here that is named for
+ * it. Delete the predicate once {@link #OLDEST_SERVED} has reached its level. Rows of every level stay readable.
+ */
+public enum FormatLevel {
+    /** Since 0.1.0. No row says so. */
+    V1,
+    /** Since 0.4.0: events, managed tables, windows, zones and locks on batches of files. */
+    V2,
+    /** Since 0.5.0: more rows that guard keys, files and grants. */
+    V3,
+    /** Since 0.6.0. */
+    V4;
+
+    public static final FormatLevel NEWEST = V4;
+
+    /** That of the oldest release whose nodes may run beside this one's. A node raises the cluster to it before it serves. */
+    public static final FormatLevel OLDEST_SERVED = V3;
+
+    /** The key of the row that holds the {@link #number} in force. */
+    public static byte[] key() {
+        return KeyTag.FORMAT.key().pack();
+    }
+
+    public static FormatLevel inForce(Rows rows) {
+        return of(rows.get(key()));
+    }
+
+    /** A level that this release does not know includes all that it does. The node is about to halt then. */
+    public static FormatLevel of(byte @Nullable [] row) {
+        return values()[(int) Math.min(numberIn(row), NEWEST.number()) - 1];
+    }
+
+    public static long numberIn(byte @Nullable [] row) {
+        return row == null ? V1.number() : new Unpacker(row).number();
+    }
+
+    public int number() {
+        return ordinal() + 1;
+    }
+
+    public boolean isAtLeast(FormatLevel other) {
+        return compareTo(other) >= 0;
+    }
+}

@@ -1,0 +1,89 @@
+package io.waybill.ledger;
+
+/**
+ * The first byte of each key of a row or a note. All modules share one key space, so all take their tags from here. A tag
+ * is stored, so it never changes and is never used again. docs/internals/storage-format.md says what follows each.
+ */
+public enum KeyTag {
+    // Names
+    /** A namespace, by its parent and its last level. */
+    NAMESPACE('s'),
+    /** A table's id or a view, by namespace and name. */
+    NAME('n'),
+    /** A name that a table lost lately. */
+    FORMER_NAME('f'),
+    /** A dropped table, by its name. */
+    DROPPED('x'),
+    /** A table's id, by its UUID. */
+    UUID('u'),
+    /** What outlasts an erased table or view, by its UUID. */
+    ERASED('Y'),
+    VIEW_CREATOR('O'),
+    CATALOG_PROPERTIES('P'),
+
+    // Tables
+    /** All parts of a table, by its id. */
+    TABLE('t'),
+    /** A table that background work has yet to visit. */
+    CHANGED('d'),
+    /** Whether a table that came back has been searched for missing files. */
+    CHECKED('r'),
+    /** The runs of an erased table, for a later register. */
+    RUN_HANDOVER('N'),
+    /** Notes only: who is owed a turn. */
+    TURN_CLAIM('Q'),
+
+    // Directories
+    /** Which tables have files in which directories. */
+    FOOTPRINT('L'),
+    VIEW_DIRECTORY('v'),
+    /** A directory that is allotted to nothing else. */
+    USED_HOME('H'),
+    /** A directory that a staged table has. */
+    STAGED_HOME('h'),
+    /** The file by which nodes know that they see one directory. */
+    SEAL('M'),
+
+    // Deletions
+    /** A file of the catalog's own, by when it is due. */
+    GARBAGE('g'),
+    DELETION_LOCK('D'),
+    /** The hashes of a locked batch. */
+    LOCKED_FILES('G'),
+    UNFINISHED_DELETION('E'),
+    /** Neither read nor written. Releases up to 0.3.0 left such rows. */
+    PURGED_FILE('F'),
+    BACKUP_HOLD('B'),
+
+    // Keys and access
+    /** Principals, grants and revocations. */
+    ACCESS('A'),
+    /** What keeps one request from being decided under two keys. */
+    KEY_FENCE('@'),
+
+    // The cluster
+    /** The {@link FormatLevel} in force, and what each member says of itself. */
+    FORMAT('V'),
+    FEED('e'),
+    STANDSTILL('Z'),
+    TAKEOVER('T'),
+    ARCHIVE_CLAIM(1),
+    /** What other clusters did with the warehouse. */
+    GAP(2);
+
+    private final int value;
+
+    KeyTag(int value) {
+        this.value = value;
+    }
+
+    /** Begins a key. */
+    public Packer key() {
+        return new Packer().tag(value);
+    }
+
+    /** The byte, as {@link Unpacker#tag} reads it. */
+    public int value() {
+        return value;
+    }
+}
