@@ -1,7 +1,7 @@
 openapi: 3.1.1
 info:
   title: Waybill's additions to the Iceberg REST catalog protocol
-  version: 0.1.0
+  version: 0.6.0
   description: |
     Every node serves these beside the standard protocol, with the same authentication. Paths have no prefix.
     Types marked "Iceberg" are those of the same name in Iceberg's `rest-catalog-open-api.yaml`.

@@ -2,12 +2,12 @@ package io.waybill.catalog;
 
 import static io.waybill.ledger.FormatLevel.numberIn;
 
-import io.waybill.ledger.FormatLevel;
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;

@@ -2,17 +2,11 @@ package io.waybill.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waybill.ledger.ForwardingLedger;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.KeyRecord;
-import io.waybill.ledger.Ledger;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Rows;
-import io.waybill.ledger.Verdict;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Function;

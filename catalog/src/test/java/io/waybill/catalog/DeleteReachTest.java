@@ -4,10 +4,10 @@ import static io.waybill.catalog.IdBounds.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.waybill.ledger.FormatLevel;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Packer;
 import io.waybill.protocol.Checks;
 import java.util.List;

@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 class KeyTagTest {
     private static final Pattern TAG = Pattern.compile("`(.)`|The byte (\\d+)");
 
-    private final List<Integer> tags = Stream.of(KeyTag.values()).map(KeyTag::value).toList();
+    private final List<Integer> tags =
+            Stream.of(KeyTag.values()).map(KeyTag::value).toList();
 
     @Test
     void noTwoKindsOfKeyShareATag() {
@@ -25,8 +26,11 @@ class KeyTagTest {
         List<Integer> listed = Files.readAllLines(Path.of("../docs/internals/storage-format.md")).stream()
                 .dropWhile(line -> !line.startsWith("| Tag | Rest of the key |"))
                 .takeWhile(line -> !line.isEmpty())
-                .flatMap(line -> TAG.matcher(line.substring(0, line.indexOf('|', 1))).results())
-                .map(tag -> tag.group(1) == null ? Integer.parseInt(tag.group(2)) : tag.group(1).charAt(0))
+                .flatMap(line ->
+                        TAG.matcher(line.substring(0, line.indexOf('|', 1))).results())
+                .map(tag -> tag.group(1) == null
+                        ? Integer.parseInt(tag.group(2))
+                        : tag.group(1).charAt(0))
                 .toList();
 
         assertThat(tags).hasSameElementsAs(listed);

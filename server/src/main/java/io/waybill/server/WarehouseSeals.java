@@ -3,11 +3,11 @@ package io.waybill.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.names.Homes;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.storage.LocalFileIO;

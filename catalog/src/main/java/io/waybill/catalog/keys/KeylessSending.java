@@ -1,7 +1,7 @@
 package io.waybill.catalog.keys;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

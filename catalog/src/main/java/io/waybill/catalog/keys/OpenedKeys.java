@@ -1,9 +1,9 @@
 package io.waybill.catalog.keys;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -52,7 +52,8 @@ public final class OpenedKeys {
 
     /** Not among the rows of access control, any of which says that the cluster has had authentication. */
     private static byte[] fenceKey(UUID key) {
-        return KeyTag.KEY_FENCE.key()
+        return KeyTag.KEY_FENCE
+                .key()
                 .number(key.getLeastSignificantBits() & (FENCES - 1))
                 .pack();
     }

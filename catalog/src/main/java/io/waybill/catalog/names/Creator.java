@@ -1,9 +1,9 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;

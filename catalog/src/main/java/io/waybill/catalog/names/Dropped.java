@@ -1,12 +1,12 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;

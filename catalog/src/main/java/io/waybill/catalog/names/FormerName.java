@@ -1,7 +1,7 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

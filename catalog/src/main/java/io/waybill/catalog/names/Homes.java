@@ -1,11 +1,10 @@
 package io.waybill.catalog.names;
 
-import io.waybill.ledger.KeyTag;
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
-import io.waybill.ledger.Packer;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;

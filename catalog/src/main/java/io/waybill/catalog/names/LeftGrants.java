@@ -3,12 +3,12 @@ package io.waybill.catalog.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

@@ -2,8 +2,8 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

@@ -2,7 +2,6 @@ package io.waybill.catalog.names;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,6 +13,7 @@ import io.waybill.catalog.Request;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.protocol.Problem;

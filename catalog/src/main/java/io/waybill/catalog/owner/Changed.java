@@ -1,9 +1,9 @@
 package io.waybill.catalog.owner;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Condition;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

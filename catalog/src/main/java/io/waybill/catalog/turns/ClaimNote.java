@@ -1,8 +1,8 @@
 package io.waybill.catalog.turns;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
@@ -33,7 +33,8 @@ record ClaimNote(long atMillis, boolean owed, Duration need) {
     }
 
     private static byte[] key(Claimant claimant) {
-        return KeyTag.TURN_CLAIM.key()
+        return KeyTag.TURN_CLAIM
+                .key()
                 .bytes(Names.key(claimant.table()))
                 .text(claimant.client())
                 .pack();

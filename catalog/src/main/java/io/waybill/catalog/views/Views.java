@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Caller;
@@ -22,6 +21,7 @@ import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.ViewDirectory;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
@@ -233,7 +233,8 @@ public final class Views {
 
     /** The row with a dropped view's last version, so that a second import does not bring an earlier one back. */
     private static byte[] droppedKey(ViewMetadata view) {
-        return KeyTag.ERASED.key()
+        return KeyTag.ERASED
+                .key()
                 .text(view.uuid().toLowerCase(Locale.ROOT))
                 .tag('v')
                 .pack();

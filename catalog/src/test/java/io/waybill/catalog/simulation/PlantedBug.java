@@ -2,19 +2,17 @@ package io.waybill.catalog.simulation;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.waybill.ledger.ForwardingLedger;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** Ways to get a ledger wrong, each with the promise that it breaks. They show that the checks can fail. */
 enum PlantedBug {

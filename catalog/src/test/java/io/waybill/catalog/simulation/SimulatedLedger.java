@@ -6,13 +6,13 @@ import static io.waybill.catalog.simulation.Weather.Fault.REORDERED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.REPEATED_COMMAND;
 import static io.waybill.catalog.simulation.Weather.Fault.UNKNOWN_OUTCOME;
 
-import io.waybill.ledger.memory.LoneLedger;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.memory.LoneLedger;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Replica;
 import java.time.Duration;

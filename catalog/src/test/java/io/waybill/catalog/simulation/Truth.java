@@ -2,14 +2,13 @@ package io.waybill.catalog.simulation;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.waybill.ledger.memory.LoneLedger;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
-import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.memory.LoneLedger;
 import io.waybill.ledger.store.Commands;
 import io.waybill.ledger.store.Entry;
 import io.waybill.ledger.store.Replica;

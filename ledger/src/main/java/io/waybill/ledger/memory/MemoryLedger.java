@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.waybill.ledger.Command;
 import io.waybill.ledger.KeyRecord;
-import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.store.Commands;

@@ -3,7 +3,6 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
-import io.waybill.ledger.Takeover;
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -14,6 +13,7 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Messenger;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Standstills;
+import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
@@ -215,7 +215,9 @@ public final class RaftLedger implements Ledger, AutoCloseable {
 
     @Override
     public boolean mayDeleteFiles() {
-        return replication.fence.isOpen() && !replication.upgradeHold.isOwed() && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
+        return replication.fence.isOpen()
+                && !replication.upgradeHold.isOwed()
+                && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
     }
 
     /**

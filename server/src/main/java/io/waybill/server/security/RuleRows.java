@@ -2,7 +2,6 @@ package io.waybill.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import io.waybill.catalog.ClusterFormat;
@@ -10,6 +9,7 @@ import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.GrantKeys;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;

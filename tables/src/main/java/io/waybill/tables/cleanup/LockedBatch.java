@@ -1,8 +1,8 @@
 package io.waybill.tables.cleanup;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

@@ -1,8 +1,8 @@
 package io.waybill.tables.state;
 
-import io.waybill.ledger.KeyTag;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Gap;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;

@@ -2,11 +2,10 @@ package io.waybill.tables.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.ledger.KeyTag;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Bytes;
-import io.waybill.ledger.Packer;
+import io.waybill.ledger.KeyTag;
 import io.waybill.protocol.ClientSettings;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;

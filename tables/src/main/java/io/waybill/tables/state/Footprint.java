@@ -3,11 +3,11 @@ package io.waybill.tables.state;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.waybill.ledger.KeyTag;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;

@@ -1,8 +1,8 @@
 package io.waybill.harness.faults.node;
 
-import io.waybill.ledger.ForwardingLedger;
 import io.waybill.harness.faults.node.Switches.CrashPoint;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Verdict;
 import java.util.concurrent.CompletableFuture;

@@ -2,8 +2,8 @@ package io.waybill.harness.faults.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Verdict;

@@ -3,11 +3,10 @@ package io.waybill.ledger.raft.archive;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Packer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
