@@ -1,7 +1,11 @@
 package io.waybill.harness.protocol;
 
-class ClusterFormatOneUpgradeTest extends RollingUpgradeScenario {
-    ClusterFormatOneUpgradeTest() {
-        super("6335daf", false);
+import org.junit.jupiter.api.Test;
+
+class ClusterFormatOneUpgradeTest extends UpgradeScenario {
+    @Test
+    void itsDataAndBackupsOpenWhole() throws Exception {
+        upgradeAndRestore("6335daf");
+        assertWhole();
     }
 }

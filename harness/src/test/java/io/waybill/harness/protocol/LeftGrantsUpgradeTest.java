@@ -48,7 +48,7 @@ class LeftGrantsUpgradeTest extends UpgradeScenario {
 
     @Test
     void oneThatAnOldNodeSetsAheadDuringTheUpgradeOpensItsNamespace() throws Exception {
-        fillOn(Release.at("60f72f1d"));
+        fillOn(Release.at(Release.LAST));
         String credential = addTeam();
         cluster.node("n3").restart();
 

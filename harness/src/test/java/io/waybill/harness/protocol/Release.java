@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 
 /** An earlier release, taken from this repository's history and built by its own launcher on first use. */
 record Release(Path checkout) {
+    /** 0.5.0, the only release whose nodes and clients work beside this version. */
+    static final String LAST = "f051ea10";
+
     private static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
     private static final int NO_HISTORY = 3;
 

@@ -17,11 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** Jobs are not upgraded with the cluster, and do not stop for it. */
 class ReleasedClientsUpgradeTest extends UpgradeScenario {
-    private static final String RELEASE = "60f72f1d";
-
     @Test
     void theLastReleasesClientsWriteOnThroughARollingUpgrade() throws Exception {
-        Release release = Release.at(RELEASE);
+        Release release = Release.at(Release.LAST);
         fillOn(release);
         try (Job java = startJava(release);
                 Job python = startPython(release)) {
@@ -89,7 +87,7 @@ class ReleasedClientsUpgradeTest extends UpgradeScenario {
             assertThat(process.exitValue())
                     .as("the exit status after %s", contentOf(log.toFile()))
                     .isZero();
-            assertThat(lines().getFirst()).as("where its client came from").contains(RELEASE);
+            assertThat(lines().getFirst()).as("where its client came from").contains(Release.LAST);
         }
 
         private List<String> lines() {

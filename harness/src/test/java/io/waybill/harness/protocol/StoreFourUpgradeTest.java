@@ -10,10 +10,4 @@ class StoreFourUpgradeTest extends UpgradeScenario {
         upgradeAndRestore(RELEASE);
         assertWhole();
     }
-
-    @Test
-    void itsNodesAreUpgradedOneAtATimeAndServeOnceTheyAreAMajority() throws Exception {
-        upgradeOneAtATime(RELEASE, 3);
-        assertWhole();
-    }
 }

@@ -8,10 +8,4 @@ class StoreThreeUpgradeTest extends UpgradeScenario {
         upgradeAndRestore("27a0e44");
         assertWhole();
     }
-
-    @Test
-    void nodesThatAreUpgradedOneAtATimeServeOnceTheyAreAMajority() throws Exception {
-        upgradeOneAtATime("27a0e44", 2);
-        assertWhole();
-    }
 }

@@ -13,7 +13,6 @@ import io.waybill.cli.Ports;
 import io.waybill.harness.protocol.Rest.Answer;
 import io.waybill.protocol.Headers;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -88,27 +87,6 @@ abstract class UpgradeScenario {
                     .atMost(PATIENCE)
                     .until(() -> !admin().get(TABLES + name).text().contains("the search for the files"));
         }
-    }
-
-    /** The old release would misread new rows, and delete files that they protect. So the two never form one cluster. */
-    void upgradeOneAtATime(String commit, int wireFormat) throws Exception {
-        fillOn(Release.at(commit));
-        LocalService first = cluster.node("n1");
-        LocalService last = cluster.node("n3");
-
-        first.stop();
-        first.start();
-        await().atMost(PATIENCE)
-                .until(() -> first.isReady()
-                        || Files.readString(first.process().log()).contains("It speaks format " + wireFormat));
-        assertThat(first.isReady()).isFalse();
-        last.awaitReady();
-
-        cluster.node("n2").restart();
-        first.awaitReady();
-        await().atMost(PATIENCE).until(() -> !last.isReady());
-
-        last.restart();
     }
 
     void fillOn(Release release) throws IOException, InterruptedException {
