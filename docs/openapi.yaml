@@ -326,8 +326,8 @@ paths:
                 required: [cursor, tables]
                 properties:
                   cursor:
-                    type: [string, 'null']
-                    description: That position, for `/v1/events`. Null until the cluster keeps events.
+                    type: string
+                    description: That position, for `/v1/events`.
                   tables:
                     type: array
                     description: A full answer of `changes` for each, in the request's order.
@@ -345,7 +345,7 @@ paths:
       summary: The changes that the caller may read, each once and in the log's order
       description: |
         Any node serves any cursor, for 24 hours. With neither `after` nor `since-ms`, the answer comes at once and has only
-        the present cursor. It is a 503 until every member of the cluster has run a release with events.
+        the present cursor.
       parameters:
         - name: after
           in: query
@@ -661,7 +661,6 @@ components:
         table-uuid: { type: string, description: "In a key's lookup: the first table that the commit changed, until it is erased." }
         operation: { type: string, description: "In a key's lookup: that of the commit's snapshot, until it expires." }
         intent: { type: string, description: "In a key's lookup: the commit's `Waybill-Intent`, unless it was a repeat of a run that stated no steps." }
-        removals: { type: string, description: "In a key's lookup, for earlier clients: `waybill.writer-removals` in that snapshot's summary." }
         versions:
           type: array
           description: |

@@ -296,8 +296,7 @@ class LoadedTables(NamedTuple):
     """Tables as they all were at one moment, and the cursor from which events give exactly the later changes."""
 
     tables: list[WaybillTable]
-    # None during an upgrade from a release without events.
-    cursor: str | None
+    cursor: str
 
 
 class WaybillCatalog(RestCatalog):

@@ -26,13 +26,10 @@ public final class MemberZones {
         return new Topology(members, zones);
     }
 
-    /**
-     * Records a member's zone, or with an empty one that it has none. It does nothing while a node of 6335daf may be a
-     * member, since that would choose other owners after a failure, and the two would undo each other's commits.
-     */
+    /** Records a member's zone, or with an empty one that it has none. */
     public static void declare(Ledger ledger, String member, String zone) {
         Rows rows = ledger.rows();
-        if (zone.equals(zoneOf(rows, member)) || !ClusterFormat.isPastFirst(rows)) {
+        if (zone.equals(zoneOf(rows, member))) {
             return;
         }
         Transaction transaction = new Transaction(rows);

@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.waybill.ledger.Command;
-import io.waybill.ledger.Edit;
-import io.waybill.ledger.FormatLevel;
-import io.waybill.ledger.Packer;
 import io.waybill.protocol.Checks;
 import java.util.List;
 import java.util.Map;
@@ -310,22 +306,6 @@ class DeleteReachTest {
                 Operation.REGISTER_TABLE,
                 "t",
                 last.retain("metadata-location").put("name", "t").toString()));
-
-        assertDeleteIsRefusedOrReaches(moved);
-    }
-
-    /** Release 60f72f1d takes no spec off the record, so its move leaves the same rows as an insert. */
-    @Test
-    void noDeleteMissesRowsThatAnOldNodeMovedDuringAnUpgrade() {
-        Edit mixed = new Edit.Put(FormatLevel.key(), new Packer().number(2).pack());
-        catalog.ledger.propose(new Command(null, List.of(), List.of(mixed))).join();
-        assertThat(catalog.send(Operation.DROP_TABLE, "t", "").status()).isEqualTo(204);
-        table = catalog.create("t", Map.of());
-        table.newAppend().appendFile(file(table.spec())).commit();
-        delete(3);
-        DataFile moved = file(evolve());
-        table.newAppend().appendFile(moved).commit();
-        catalog.raiseFormat();
 
         assertDeleteIsRefusedOrReaches(moved);
     }

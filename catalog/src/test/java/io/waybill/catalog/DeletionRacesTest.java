@@ -1,14 +1,11 @@
 package io.waybill.catalog;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hashing;
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
 import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Packer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
@@ -52,44 +49,6 @@ class DeletionRacesTest {
         assertThat(append(catalog.owner, "new", file).status())
                 .as("once it is written again")
                 .isEqualTo(200);
-    }
-
-    @Test
-    void aPurgeWaitsWhileANodeOfTheLastReleaseIsAMember() {
-        catalog = TestCatalog.beforeUpgrade();
-        String file = catalog.create("t", Map.of()).location() + "/metadata/";
-        drop(catalog.owner, "t");
-        catalog.advance(Duration.ofHours(26));
-        sweep();
-        assertThat(catalog.files).anyMatch(it -> it.startsWith(file));
-
-        catalog.raiseFormat();
-        sweep();
-        assertThat(catalog.files).noneMatch(it -> it.startsWith(file));
-    }
-
-    @Test
-    void aCommitOnItsWayHeedsTheLockThatANodeOfTheLastReleaseTakes() {
-        catalog = TestCatalog.beforeUpgrade();
-        catalog.create("t", Map.of());
-        DataFile file = catalog.newFile(0);
-        Edit lock = new Edit.Put(
-                new Packer()
-                        .tag('D')
-                        .fixed(Hashing.murmur3_128()
-                                .hashString(file.location(), UTF_8)
-                                .asLong())
-                        .pack(),
-                new Packer()
-                        .fixed(catalog.ledger.now() + Duration.ofMinutes(30).toMillis())
-                        .pack());
-        Catalog slow = pausedBefore(
-                _ -> true,
-                () -> catalog.ledger
-                        .propose(new Command(null, List.of(), List.of(lock)))
-                        .join());
-
-        assertThat(append(slow, "t", file).status()).isEqualTo(503);
     }
 
     @Test

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.events.Events;
-import io.waybill.ledger.Feed;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import java.time.Duration;
@@ -286,22 +285,6 @@ class EventsTest {
         IntStream.range(0, 5).forEach(i -> longer.create("t" + i, Map.of()));
         events = new Events(longer.ledger, Platform.system());
         assertThat(error(foreign)).isEqualTo("410 CursorExpiredException");
-    }
-
-    @Test
-    void aCommitThatWasBuiltBeforeTheUpgradeEndedAndLandsAfterItHasItsEvent() {
-        TestCatalog old = TestCatalog.beforeUpgrade();
-        old.create("t", Map.of());
-        assertThat(Feed.head(old.ledger.rows()).number()).isZero();
-        Catalog node = old.newNode(before("propose", old.ledger, () -> old.raiseFormat()));
-
-        node.handle(old.request(
-                Operation.APPEND, "t", TestCatalog.appendOf(old.newFile(0)).toString()));
-
-        events = new Events(old.ledger, Platform.system());
-        assertThat(page(Map.of("since-ms", "0")).get("events"))
-                .map(EventsTest::line)
-                .containsExactly("append db.t");
     }
 
     @Test

@@ -132,7 +132,6 @@ class HealthTest {
 
     @Test
     void expiryAloneStrandsFilesOnceACommitHasRemovedSome() {
-        catalog.raiseFormat();
         Table table = create("t", 2, Map.of());
         catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"waybill.expire.enabled\": \"true\"}}");
         assertThat(findingsOf("t")).isEmpty();
@@ -153,7 +152,6 @@ class HealthTest {
 
     @Test
     void aLongHistoryIsSizedFromASampleAndIsAFindingUntilAWindowHidesIt() {
-        catalog.raiseFormat();
         catalog.create("t", Map.of());
         for (int i = 0; i < 10_000; i++) {
             append("t", 0);

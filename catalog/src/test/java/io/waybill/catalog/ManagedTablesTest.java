@@ -123,13 +123,11 @@ class ManagedTablesTest {
 
     @Test
     void loadsForbidDeletionExactlyWhileTheCollectorIsOn() {
-        catalog = TestCatalog.beforeUpgrade();
         Table table = catalog.create("t", properties());
-        manage(TestCatalog.NAMESPACE, "true");
         Reply early = load("");
-        assertThat(forbidsDeletion(early)).as("before the cluster's format").isFalse();
+        assertThat(forbidsDeletion(early)).isFalse();
 
-        catalog.raiseFormat();
+        manage(TestCatalog.NAMESPACE, "true");
         Reply managed = load(early.headers().get("ETag"));
         assertThat(forbidsDeletion(managed)).isTrue();
         assertThat(load(managed.headers().get("ETag")).status()).isEqualTo(304);
@@ -407,11 +405,8 @@ class ManagedTablesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, true, true", "true, false, true", "true, true, false"})
-    void nothingIsRecordedOrDeletedWithoutTheClusterFormatThePropertyAndGc(boolean format, String managed, String gc) {
-        if (!format) {
-            catalog = TestCatalog.beforeUpgrade();
-        }
+    @CsvSource({"false, true", "true, false"})
+    void nothingIsRecordedOrDeletedWithoutThePropertyAndGc(String managed, String gc) {
         erase(catalog.create("t", properties(Managed.PROPERTY, managed, TableProperties.GC_ENABLED, gc)));
         Set<String> before = reached();
         expire(_ -> true);

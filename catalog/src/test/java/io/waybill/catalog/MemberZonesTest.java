@@ -12,12 +12,6 @@ class MemberZonesTest {
     private final Ledger ledger = new MemoryLedger(System::currentTimeMillis);
 
     @Test
-    void noZoneCountsWhileAMemberRunsAReleaseWithoutZones() {
-        assertThat(zonesAfterDeclaring("a", Set.of("new", "old"))).isEmpty();
-        assertThat(zonesAfterDeclaring("a", Set.of("new"))).isEqualTo(Map.of("new", "a"));
-    }
-
-    @Test
     void aNodeCanMoveToAnotherZoneOrToNone() {
         zonesAfterDeclaring("a", Set.of("new"));
 
@@ -26,9 +20,6 @@ class MemberZonesTest {
     }
 
     private Map<String, String> zonesAfterDeclaring(String zone, Set<String> members) {
-        ClusterFormat format = new ClusterFormat(ledger, "new", ClusterFormat.NEWEST);
-        format.negotiate(members);
-        format.negotiate(members);
         MemberZones.declare(ledger, "new", zone);
         return MemberZones.read(ledger.rows(), members).zones();
     }

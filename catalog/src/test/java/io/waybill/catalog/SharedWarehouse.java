@@ -88,9 +88,7 @@ final class SharedWarehouse implements AutoCloseable {
     Cluster found(Duration retention) {
         Cluster first = new Cluster(retention).start();
         await().until(first.ledger::mayDeleteFiles);
-        while (ClusterFormat.inForce(first.ledger.rows()) < ClusterFormat.NEWEST) {
-            new ClusterFormat(first.ledger, "n1", ClusterFormat.NEWEST).negotiate(Set.of("n1"));
-        }
+        new ClusterFormat(first.ledger, "n1").negotiate(Set.of("n1")).join();
         first.serve().send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
         client.create(
                 "t",

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Overlaps;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
@@ -121,14 +122,14 @@ final class TestCatalog {
 
     /** The ledger's time never steps back, so only a new one can be behind the nodes' clocks. */
     TestCatalog(Duration ledgersLead) {
-        this(ledgersLead, true);
+        this(ledgersLead, FormatLevel.NEWEST);
     }
 
-    private TestCatalog(Duration ledgersLead, boolean isUpgraded) {
+    private TestCatalog(Duration ledgersLead, FormatLevel format) {
         advance(ledgersLead);
-        if (isUpgraded) {
-            raiseFormat();
-        }
+        new ClusterFormat(ledger, "node", format.number())
+                .negotiate(Set.of("node"))
+                .join();
         send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"db\"]}");
     }
 
@@ -138,9 +139,9 @@ final class TestCatalog {
         return catalog;
     }
 
-    /** As if a node of release 6335daf were still a member. */
+    /** As if a node of the last release were still a member. */
     static TestCatalog beforeUpgrade() {
-        return new TestCatalog(Duration.ZERO, false);
+        return new TestCatalog(Duration.ZERO, FormatLevel.OLDEST_SERVED);
     }
 
     /** A node with nothing in its caches. */
@@ -234,9 +235,7 @@ final class TestCatalog {
 
     /** As when the last node of an earlier release has left. */
     void raiseFormat() {
-        while (ClusterFormat.inForce(ledger.rows()) < ClusterFormat.NEWEST) {
-            new ClusterFormat(ledger, "node", ClusterFormat.NEWEST).negotiate(Set.of("node"));
-        }
+        new ClusterFormat(ledger, "node").negotiate(Set.of("node")).join();
     }
 
     String newKey() {

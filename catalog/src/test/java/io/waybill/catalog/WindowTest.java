@@ -41,18 +41,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class WindowTest extends OnOneTable {
     private static final String WINDOW = "waybill.history.window";
 
-    @Test
-    void nothingIsHiddenWhileAnOlderNodeMayOwnTheTable() {
-        TestCatalog mixed = TestCatalog.beforeUpgrade();
-        mixed.create("t", Map.of(WINDOW, "1", WINDOW + "-ms", "0"));
-        LongStream.range(0, 3).forEach(_ -> mixed.append("t"));
-        assertThat(mixed.load("t").snapshots()).hasSize(3);
-
-        mixed.raiseFormat();
-
-        assertThat(ids(mixed.load("t"))).hasSize(1);
-    }
-
     @ParameterizedTest
     @ValueSource(strings = {"-1", "many", "1000001"})
     void aWindowOfNoSensibleSizeIsRefused(String size) {

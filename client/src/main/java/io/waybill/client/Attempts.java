@@ -58,7 +58,7 @@ final class Attempts {
     /**
      * A transaction on no table, which the catalog refuses. The refusal takes the key from any request on its way.
      *
-     * @param refusal what the key is to say from now on. A node of an earlier release knows only whether it keeps files
+     * @param refusal what the key is to say from now on
      */
     Call withdrawal(Outcome.Kind refusal) {
         return Call.post(

@@ -1,14 +1,11 @@
 package io.waybill.client;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Tables as they all were at one moment. Each stays at that version until it is refreshed or commits.
  *
  * @param tables in the order in which they were asked for
- * @param cursor from which {@link Events} gives exactly the later changes. It is null during an upgrade from a release
- *     without events
+ * @param cursor from which {@link Events} gives exactly the later changes
  */
-public record LoadedTables(
-        List<WaybillTable> tables, @Nullable String cursor) {}
+public record LoadedTables(List<WaybillTable> tables, String cursor) {}

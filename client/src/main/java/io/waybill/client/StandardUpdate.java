@@ -109,13 +109,13 @@ final class StandardUpdate implements Intercepted.Interceptor {
         }
     }
 
-    /** The header of a commit with checks says "false", since that is all that a node of an earlier release goes by. */
+    /** The header of a commit with checks says "false", so that only its checks can let it pass another. */
     private Call withTerms(Call call, TableMetadata base) {
         OwnersValidation byOwner = requireNonNull(validation);
         if (!byOwner.hasSkipped()) {
             copied.validate(ops, base);
         }
-        // A compaction that Iceberg has validated needs no checks, and any release rebases it without them.
+        // A compaction that Iceberg has validated needs no checks, and the catalog rebases it without them.
         if (rebase && !byOwner.hasSkipped()) {
             byOwner.endTry();
             return call.rebasing(true);

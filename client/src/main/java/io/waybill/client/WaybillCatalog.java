@@ -80,7 +80,7 @@ public final class WaybillCatalog extends RESTCatalog {
             Changes version = Changes.of(answer.required("tables").required(tables.size()));
             tables.add(wiring.table(name() + "." + name, name, version));
         }
-        return new LoadedTables(List.copyOf(tables), answer.path("cursor").textValue());
+        return new LoadedTables(List.copyOf(tables), answer.path("cursor").asText());
     }
 
     /** The changes to all that the caller may read. */

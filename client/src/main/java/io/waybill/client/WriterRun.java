@@ -80,7 +80,7 @@ final class WriterRun {
      * Asks whether a branch has the caller's run, which only the catalog knows: a snapshot's summary names no principal,
      * and expires. It is an append with an empty entry, so it never applies. The catalog answers it as a repeat if the
      * run is there, with "already committed" if one of the files is in the table, with "cannot tell" if the run may be
-     * there, and otherwise with a plain refusal. Clients of earlier releases ask in the same way.
+     * there, and otherwise with a plain refusal.
      */
     static Call question(
             RemoteTable table, String branch, Map<String, String> summary, List<String> files, String holder) {

@@ -12,6 +12,6 @@ public sealed interface Edit {
     /** A value that the ledger forgets by itself after 24 hours. Notes have a key space of their own. */
     record Note(byte[] key, byte[] value) implements Edit {}
 
-    /** Adds a value to the end of the {@link Feed}. Releases up to 6335daf cannot apply this. */
+    /** Adds a value to the end of the {@link Feed}. */
     record Append(byte[] value) implements Edit {}
 }

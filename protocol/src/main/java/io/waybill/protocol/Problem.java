@@ -2,7 +2,7 @@ package io.waybill.protocol;
 
 /**
  * Every way in which a request can fail. Key records store the position of a constant, so add new ones at the end. A
- * node of an earlier release cannot read a position that it does not know, so a new one needs a stand-in there.
+ * node of the release before cannot read a new position, so store one only under a new cluster format.
  */
 public enum Problem {
     BAD_REQUEST(400, "BadRequestException"),

@@ -59,6 +59,7 @@ import io.waybill.storage.PacedPolling;
 import io.waybill.storage.Storage;
 import io.waybill.storage.WholeFileIO;
 import io.waybill.storage.s3.LeanS3FileIO;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.files.Uploads;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -131,7 +132,7 @@ public final class Node implements AutoCloseable {
                         .batching(PacedPolling::pause, PacedPolling::new)
                         .mayReach(seams.mayReach())));
         Ledger ledger = seams.ledger().apply(raft);
-        format = new ClusterFormat(raft, config.id(), ClusterFormat.NEWEST);
+        format = new ClusterFormat(raft, config.id());
         seals = new WarehouseSeals(raft, storage, config.catalog().warehouses());
         seals.enforce();
         archiveSeals = archive.seals(raft);
@@ -159,13 +160,8 @@ public final class Node implements AutoCloseable {
         liveness.watchSpeed(
                 new DryRun(admission::delay, List.of(storageProbe::read, raft::awaitDisk)),
                 raft.membership()::handOver);
-        router = new Router(
-                liveness,
-                catalog::routeOf,
-                admission,
-                raft.messenger(),
-                limits.buffers(),
-                new ReplyCache(() -> ClusterFormat.isPastFirst(ledger.rows())));
+        router =
+                new Router(liveness, catalog::routeOf, admission, raft.messenger(), limits.buffers(), new ReplyCache());
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
         health = new HealthScan(ledger, halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
         healthGauges = new HealthGauges(health);
@@ -341,7 +337,7 @@ public final class Node implements AutoCloseable {
     /** Tells the cluster which formats this node knows, and where it is. */
     private void introduce() {
         try {
-            format.negotiate(memberIds());
+            Parallel.await(format.negotiate(memberIds()));
             MemberZones.declare(raft, config.id(), zone);
         } catch (UnavailableException e) {
             LOG.debug("The cluster's format and this node's zone are left for the next try", e);
@@ -352,7 +348,7 @@ public final class Node implements AutoCloseable {
     private CompletableFuture<Void> catchUp() {
         return raft.sync()
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
-                .thenCompose(_ -> format.leaveFirst(memberIds(), raft.heardPastFirstFormat()))
+                .thenCompose(_ -> format.negotiateOnce(memberIds()))
                 .thenRun(this::readZones)
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())

@@ -105,7 +105,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                         }),
                 this,
                 limits.buffers(),
-                new ReplyCache(() -> true));
+                new ReplyCache());
         List<Route> routes = new ArrayList<>(new IcebergApi(
                         router::route,
                         () -> CompletableFuture.completedFuture(

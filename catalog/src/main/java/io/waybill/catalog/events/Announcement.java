@@ -6,8 +6,7 @@ import io.waybill.ledger.Unpacker;
 import java.util.List;
 
 /**
- * The events of one command, which are one value in the ledger's feed and so stay together. Commands carry none before
- * cluster format 2, since a node of an earlier release could not apply them.
+ * The events of one command, which are one value in the ledger's feed and so stay together.
  *
  * @param principal empty for the catalog's own changes, and on a cluster without authentication
  */

@@ -1,12 +1,10 @@
 package io.waybill.catalog.events;
 
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.ledger.Feed;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.Refusal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A place between two events, which means the same on every node. Followers see only its text.
@@ -19,11 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record Cursor(String cluster, long block, long timeMillis, int left) {
     private static final Pattern TEXT = Pattern.compile("([0-9a-f]{1,16})-(\\d{1,18})-(\\d{1,18})-(\\d{1,9})");
 
-    /** The place after all that these rows include, or null if the cluster keeps no events yet. */
-    public static @Nullable Cursor atEndOf(Rows rows, String cluster) {
-        if (!ClusterFormat.isPastFirst(rows)) {
-            return null;
-        }
+    /** The place after all that these rows include. */
+    public static Cursor atEndOf(Rows rows, String cluster) {
         Feed.Head head = Feed.head(rows);
         return new Cursor(cluster, head.number(), head.timeMillis(), 0);
     }

@@ -34,9 +34,6 @@ public final class Events {
     /** Every worker of 1,200 could follow, with one of three nodes down. */
     static final int MAX_FOLLOWERS = 1024;
 
-    /** A new cluster takes about a second to agree on its format. */
-    private static final Duration TIME_TO_AGREE = Duration.ofSeconds(3);
-
     /** How long a request looks through old events that do not match, before it answers with how far it got. */
     private static final Duration TIME_TO_SEARCH = Duration.ofSeconds(1);
 
@@ -133,14 +130,7 @@ public final class Events {
     /** Returns the present cursor. */
     private Cursor catchUp() {
         Parallel.await(ledger.sync());
-        for (long began = platform.nanoTime(); platform.nanoTime() - began < TIME_TO_AGREE.toNanos(); ) {
-            Cursor present = Cursor.atEndOf(ledger.rows(), ledger.cluster());
-            if (present != null) {
-                return present;
-            }
-            platform.after(PAUSE).join();
-        }
-        throw new Refusal(Problem.UNAVAILABLE, "Events begin once every member of the cluster has run this release");
+        return Cursor.atEndOf(ledger.rows(), ledger.cluster());
     }
 
     private Stretch scan(Cursor after, EventQuery query) {

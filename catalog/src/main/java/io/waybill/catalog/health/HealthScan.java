@@ -2,7 +2,6 @@ package io.waybill.catalog.health;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Namespaces;
@@ -46,7 +45,7 @@ public final class HealthScan {
     /** Each table's counts as last read, which hold for as long as its version is the same. */
     private final Map<TableIdentifier, TableCounts> known = new ConcurrentHashMap<>();
 
-    private record Listed(TableIdentifier name, long id, Map<String, String> inherited, boolean isUpgraded) {}
+    private record Listed(TableIdentifier name, long id, Map<String, String> inherited) {}
 
     /**
      * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
@@ -108,14 +107,13 @@ public final class HealthScan {
         Parallel.await(ledger.sync());
         List<Listed> tables = new ArrayList<>();
         return Parallel.await(read(rows -> {
-            boolean isUpgraded = ClusterFormat.isPastFirst(rows);
             Consumer<Namespace> visitor = namespace -> {
                 Inherited above = Inherited.from(rows, namespace);
                 Map<String, String> inherited = new HashMap<>();
                 TableHealth.INHERITED.forEach(name -> inherited.computeIfAbsent(name, above::get));
                 Names.forEachTable(rows, namespace, (name, id) -> {
                     if (wanted.test(name)) {
-                        tables.add(new Listed(name, id, inherited, isUpgraded));
+                        tables.add(new Listed(name, id, inherited));
                     }
                 });
             };
@@ -150,6 +148,6 @@ public final class HealthScan {
             counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES);
             known.put(table.name, counts);
         }
-        return TableHealth.of(table.name, counts, table.inherited, table.isUpgraded);
+        return TableHealth.of(table.name, counts, table.inherited);
     }
 }

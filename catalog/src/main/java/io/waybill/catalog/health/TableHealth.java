@@ -52,12 +52,11 @@ public record TableHealth(
     /** A table that grows steadily then has three times as long left as it has taken. */
     private static final double LIMIT_THRESHOLD = 0.25;
 
-    /** @param isUpgraded whether cluster format 2 is in force, before which no table is managed or has a window */
-    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited, boolean isUpgraded) {
+    static TableHealth of(TableIdentifier name, TableCounts counts, Map<String, String> inherited) {
         Function<String, @Nullable String> properties =
                 it -> counts.properties().getOrDefault(it, inherited.get(it));
-        long shown = counts.shownUnder(isUpgraded ? WindowRule.of(properties) : null);
-        boolean isManaged = isUpgraded && Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
+        long shown = counts.shownUnder(WindowRule.of(properties));
+        boolean isManaged = Boolean.parseBoolean(properties.apply(Managed.PROPERTY));
         Map<Finding, Double> scores = scoresOfFiles(counts);
         scores.put(
                 Finding.METADATA_LIMIT,

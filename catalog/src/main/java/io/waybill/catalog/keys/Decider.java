@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.collect.ImmutableMap;
 import com.google.common.hash.Hashing;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Principal;
@@ -29,7 +28,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -59,10 +57,6 @@ public final class Decider {
 
     private static final int MAX_TRIES = 100;
     private static final Condition NEVER_SECURED = new Condition.Absent(CheckedProperties.securedKey());
-
-    /** By a summary's property, the field of a key's lookup that shows it. Only earlier clients read the removals. */
-    private static final Map<String, String> SHOWN_OF_SUMMARY =
-            ImmutableMap.of(SnapshotInfo.OPERATION, "operation", "waybill.writer-removals", "removals");
 
     private final Ledger ledger;
     private final Waits waits;
@@ -248,12 +242,9 @@ public final class Decider {
             }
             SnapshotInfo snapshot = new Lineage(receipt.tableId(), new Overlay(ledger.rows(), List.of()))
                     .snapshot(receipt.snapshotId());
-            Map<String, String> summary = snapshot == null ? Map.of() : snapshot.summary();
-            SHOWN_OF_SUMMARY.forEach((property, field) -> {
-                if (summary.containsKey(property)) {
-                    json.put(field, summary.get(property));
-                }
-            });
+            if (snapshot != null && snapshot.summary().containsKey(SnapshotInfo.OPERATION)) {
+                json.put("operation", snapshot.summary().get(SnapshotInfo.OPERATION));
+            }
         }
         return json;
     }

@@ -31,10 +31,7 @@ public sealed interface Outcome {
     /** @param original the commit that the request collided with, if there is one */
     record Refused(
             Problem problem, String message, @Nullable Receipt original) implements Outcome {
-        /**
-         * "Cannot tell" is stored as an expired key whose message begins like this. Nodes of earlier releases read that,
-         * and it is the one refusal of theirs that neither frees files nor passes for a duplicate.
-         */
+        /** Release 0.5.0 and earlier ones stored "cannot tell" as an expired key whose message begins like this. */
         private static final String CANNOT_TELL = "Cannot tell: ";
 
         private static Refused read(Unpacker in) {
@@ -46,11 +43,7 @@ public sealed interface Outcome {
         }
 
         private void write(Packer out) {
-            if (problem == Problem.CANNOT_TELL) {
-                out.tag(Problem.KEY_EXPIRED.ordinal()).text(CANNOT_TELL + message);
-            } else {
-                out.tag(problem.ordinal()).text(message);
-            }
+            out.tag(problem.ordinal()).text(message);
             if (original != null) {
                 original.write(out);
             }
@@ -103,7 +96,7 @@ public sealed interface Outcome {
         ObjectNode json = JsonUtil.mapper().createObjectNode();
         if (this instanceof Refused refused) {
             if (refused.problem == Problem.CANNOT_TELL) {
-                // It has no status, because Java clients of earlier releases read a recorded 422 as a duplicate.
+                // It has no status, so that no client takes its 422 for a duplicate's.
                 return json.put("outcome", "cannot-tell").put("message", refused.message);
             }
             return json.put("outcome", "refused")

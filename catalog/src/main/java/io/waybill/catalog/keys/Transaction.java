@@ -1,7 +1,6 @@
 package io.waybill.catalog.keys;
 
 import com.google.common.collect.ImmutableList;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.events.Announcement;
 import io.waybill.catalog.events.Event;
 import io.waybill.ledger.Command;
@@ -119,10 +118,7 @@ public final class Transaction {
         if (events.isEmpty()) {
             return new Command(claim, conditions, edits.isEmpty() ? fencing : edits);
         }
-        // A command without its events must not land once followers can have a cursor.
-        return ClusterFormat.isPastFirst(rows)
-                ? new Command(claim, conditions, plus(edits, Announcement.of(principal, events)))
-                : new Command(claim, plus(conditions, ClusterFormat.isFirst()), edits);
+        return new Command(claim, conditions, plus(edits, Announcement.of(principal, events)));
     }
 
     private static <T> List<T> plus(List<T> list, T last) {

@@ -3,7 +3,6 @@ package io.waybill.catalog.names;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Bytes;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -52,20 +51,14 @@ public final class Inherited {
         return new Inherited(key -> read.get(ByteBuffer.wrap(key)), namespace, CompletableFuture.completedFuture(null));
     }
 
-    /**
-     * The windows of a namespace's tables. There are none before cluster format 2, since an older node would show all of a
-     * version whose file holds a part.
-     */
+    /** The windows of a namespace's tables. */
     public static WindowRule.Finder windows(Rows rows, Namespace namespace) {
         Inherited inherited = from(rows, namespace);
         Map<String, Optional<String>> read = new ConcurrentHashMap<>();
-        return table -> {
-            WindowRule rule = WindowRule.of(property -> Optional.ofNullable(
-                            table.metadata().properties().get(property))
-                    .or(() -> read.computeIfAbsent(property, _ -> Optional.ofNullable(inherited.get(property))))
-                    .orElse(null));
-            return rule != null && ClusterFormat.isPastFirst(rows) ? rule : null;
-        };
+        return table -> WindowRule.of(property -> Optional.ofNullable(
+                        table.metadata().properties().get(property))
+                .or(() -> read.computeIfAbsent(property, _ -> Optional.ofNullable(inherited.get(property))))
+                .orElse(null));
     }
 
     /** The nearest first. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import io.waybill.catalog.Caller;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.Edit;
@@ -27,15 +26,11 @@ import org.jspecify.annotations.Nullable;
  * for it, so no other gets the name while they last, unless it is swapped in.
  *
  * <p>Every grant on a free name counts as left, unless it was <em>promised</em> to the next of that name. Its mark says
- * only what it was for, and releases up to 60f72f1d wrote none. They write no promise either, so while a member may run
- * one, a grant without a mark goes with the name, as it does on that member.
+ * only what it was for, and releases up to 0.4.0 wrote none.
  */
 public record LeftGrants(Transaction transaction, Name name) {
     /** On the reply by which the catalog hands a change back, so that its node ends the grants and sends it again. */
     public static final String IN_THE_WAY = "Waybill-Left-Grants";
-
-    /** The cluster format from which on every node marks grants. */
-    private static final long ALL_MARK = 3;
 
     /** @param table empty for the namespace's own name */
     public record Name(Namespace namespace, String table) {
@@ -209,8 +204,7 @@ public record LeftGrants(Transaction transaction, Name name) {
         // A condition on the grant would pass for one that the change rests on.
         boolean isLeft = !transaction.exists(promiseKey(holder))
                 && !transaction.exists(name.key())
-                && transaction.uncheckedRows().get(name.grantKey(holder)) != null
-                && ClusterFormat.inForce(transaction) >= ALL_MARK;
+                && transaction.uncheckedRows().get(name.grantKey(holder)) != null;
         return isLeft ? new Mark(name, holder, lastUuid()) : null;
     }
 

@@ -2,7 +2,6 @@ package io.waybill.catalog.names;
 
 import static org.apache.iceberg.TableProperties.GC_ENABLED;
 
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.cleanup.Retention;
 import io.waybill.tables.cleanup.UpsertingSinks;
@@ -15,10 +14,7 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.util.PropertyUtil;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Tells whether a table's upkeep has been handed to the catalog, by the table, a namespace above it or the catalog. No table
- * is managed before cluster format 2, since an older node would expire snapshots without telling the collector.
- */
+/** Tells whether a table's upkeep has been handed to the catalog, by the table, a namespace above it or the catalog. */
 public record Managed(Rows rows, Inherited inherited) {
     /**
      * Has the catalog expire snapshots and delete unreached files, so that no engine's clean-up can take a live one. It
@@ -49,7 +45,7 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     private boolean collects(Map<String, String> own) {
-        return isOn(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
+        return Boolean.parseBoolean(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
                 && PropertyUtil.propertyAsBoolean(own, GC_ENABLED, true);
     }
 
@@ -103,10 +99,6 @@ public record Managed(Rows rows, Inherited inherited) {
     }
 
     private @Nullable Retention retentionBy(Function<String, @Nullable String> properties) {
-        return Retention.of(properties, isOn(properties.apply(PROPERTY)));
-    }
-
-    private boolean isOn(@Nullable String value) {
-        return Boolean.parseBoolean(value) && ClusterFormat.isPastFirst(rows);
+        return Retention.of(properties, Boolean.parseBoolean(properties.apply(PROPERTY)));
     }
 }

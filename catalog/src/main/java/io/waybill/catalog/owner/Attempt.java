@@ -3,7 +3,6 @@ package io.waybill.catalog.owner;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
 import io.waybill.catalog.keys.KeylessSending;
@@ -277,13 +276,9 @@ final class Attempt {
             }
             transaction.requireFit();
             DeletionLocks locks = new DeletionLocks(ledger);
-            boolean besideOldNodes = !ClusterFormat.isPastFirst(ledger.rows());
             tips.keySet()
-                    .forEach(lane -> locks.admit(
-                            requireNonNull(drafts.get(lane)).restsOn(),
-                            beganMillis,
-                            besideOldNodes,
-                            transaction::require));
+                    .forEach(lane ->
+                            locks.admit(requireNonNull(drafts.get(lane)).restsOn(), beganMillis, transaction::require));
             takeNames(made);
             rebased = drafts.values().stream().anyMatch(Draft::isRebased);
             Lane first = targets.getFirst().lane();

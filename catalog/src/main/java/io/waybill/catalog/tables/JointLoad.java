@@ -48,7 +48,7 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
         });
     }
 
-    private record Moment(List<TableState> tables, @Nullable Cursor cursor) {}
+    private record Moment(List<TableState> tables, Cursor cursor) {}
 
     /** A version from just before the view, which leaves the view only the latest commits to read. */
     private TableState cached(TableIdentifier name) {
@@ -74,8 +74,8 @@ public record JointLoad(Ledger ledger, Pipeline pipeline, TableChecks checks, Ta
     }
 
     private static Reply show(Moment moment, List<Function<TableState, Reply>> describers) {
-        String cursor = moment.cursor == null ? "null" : "\"" + moment.cursor + "\"";
-        List<Segment> json = new ArrayList<>(List.of(Segment.plain("{\"cursor\":" + cursor + ",\"tables\":[")));
+        List<Segment> json =
+                new ArrayList<>(List.of(Segment.plain("{\"cursor\":\"" + moment.cursor + "\",\"tables\":[")));
         for (int i = 0; i < describers.size(); i++) {
             Reply one = describers.get(i).apply(moment.tables.get(i));
             Reservation.take(2 * one.content().length());

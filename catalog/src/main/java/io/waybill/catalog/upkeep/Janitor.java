@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Settings;
 import io.waybill.catalog.keys.Transaction;
@@ -128,10 +127,6 @@ public final class Janitor {
         }
         // Until its takeover a restored cluster deletes nothing, and the operator may be bringing files back.
         if (chore != Chore.UPKEEP && !ledger.mayDeleteFiles()) {
-            return;
-        }
-        // A commit on a node of an earlier release would not heed this release's deletion locks.
-        if (chore != Chore.UPKEEP && chore != Chore.CHECKS && !ClusterFormat.isPastFirst(ledger.rows())) {
             return;
         }
         switch (chore) {

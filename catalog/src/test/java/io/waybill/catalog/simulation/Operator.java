@@ -7,9 +7,11 @@ import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.names.Managed;
 import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.tables.files.Parallel;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,13 +90,13 @@ final class Operator {
         });
     }
 
-    /** Brings the newest cluster format into force, which takes one round to announce it and one to raise it. */
+    /** Brings the newest cluster format into force. */
     CompletableFuture<Void> raiseFormat() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         cluster.atAnyNode((ledger, _) -> {
-            while (ClusterFormat.inForce(ledger.rows()) < ClusterFormat.NEWEST) {
+            while (FormatLevel.inForce(ledger.rows()) != FormatLevel.NEWEST) {
                 try {
-                    new ClusterFormat(ledger, "all", ClusterFormat.NEWEST).negotiate(Set.of("all"));
+                    Parallel.await(new ClusterFormat(ledger, "all").negotiate(Set.of("all")));
                 } catch (UnavailableException _) {
                     // A node that has just started may lag for longer than a proposal waits.
                 }

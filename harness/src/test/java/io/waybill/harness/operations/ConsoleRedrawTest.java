@@ -114,7 +114,7 @@ class ConsoleRedrawTest {
 
     @Test
     void anOverviewThatLacksANodesFiguresSaysSoAndGivesNoAllClear() {
-        browser.run("node.vitals = null").awaitState("Partial").awaitText("n1 runs an earlier release");
+        browser.run("node.vitals = null").awaitState("Partial").awaitText("n1 did not report");
 
         assertThat(browser.text()).doesNotContain("No trouble");
     }

@@ -33,7 +33,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -238,11 +237,6 @@ public final class RaftLedger implements Ledger, AutoCloseable {
      */
     public void trustDisk() {
         replication.guard.excuse();
-    }
-
-    /** See {@link io.waybill.ledger.raft.guard.DiskGuard#pastFirstFormat}. */
-    public Set<String> heardPastFirstFormat() {
-        return replication.guard.pastFirstFormat();
     }
 
     /** Whether this node's syncs count without marks just now. */

@@ -58,7 +58,7 @@ public final class Overview {
     private final Messenger messenger;
     private final PastRates past = new PastRates();
 
-    /** What one node says of itself. One of an earlier release says nothing of its vitals or of starving writers. */
+    /** What one node says of itself. */
     record Report(
             String state,
             long term,
@@ -67,12 +67,8 @@ public final class Overview {
             @Nullable Double archiveLagSeconds,
             List<Second> seconds,
             List<TableActivity> tables,
-            Vitals.@Nullable Reading vitals,
-            List<StarvingWriter> starving) {
-        Report {
-            starving = Objects.requireNonNullElse(starving, List.of());
-        }
-    }
+            Vitals.Reading vitals,
+            List<StarvingWriter> starving) {}
 
     /** @param lag log positions behind the furthest node */
     record NodeView(

@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.LongAdder;
 import org.HdrHistogram.Histogram;
@@ -42,11 +41,6 @@ final class Rates {
             long shed,
             StageTimes stages) {
         static final Second IDLE = new Second(0, 0, 0, 0, 0, 0, 0, 0, StageTimes.NONE);
-
-        Second {
-            // A node of an earlier release reports none.
-            stages = Objects.requireNonNullElse(stages, StageTimes.NONE);
-        }
 
         /** Percentiles cannot be added, so the slower node's stand for both. */
         Second plus(Second other) {

@@ -10,7 +10,6 @@ import io.waybill.ledger.Unpacker;
 import io.waybill.server.routing.ReplyDelta.Base;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.apache.iceberg.catalog.Namespace;
 import org.jspecify.annotations.Nullable;
 
@@ -29,14 +28,7 @@ public final class ReplyCache {
             .weigher(ReplyCache::weigh)
             .build();
 
-    private final BooleanSupplier ownersTakeOffers;
-
     private record Key(Namespace namespace, String table, boolean refsOnly) {}
-
-    /** @param ownersTakeOffers whether every member runs a release that can read an {@link Offer} */
-    public ReplyCache(BooleanSupplier ownersTakeOffers) {
-        this.ownersTakeOffers = ownersTakeOffers;
-    }
 
     /** What this node holds for one request. It stays valid whatever leaves the cache meanwhile. */
     final class Held {
@@ -68,7 +60,7 @@ public final class ReplyCache {
     /** Null if the request's reply shares nothing with others. */
     @Nullable
     Held heldFor(Request request) {
-        return SHOW_A_TABLE.contains(request.operation()) && ownersTakeOffers.getAsBoolean() ? new Held(request) : null;
+        return SHOW_A_TABLE.contains(request.operation()) ? new Held(request) : null;
     }
 
     private static int weigh(Key key, Base reply) {

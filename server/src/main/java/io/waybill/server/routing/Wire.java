@@ -45,7 +45,7 @@ final class Wire {
     private static final int GZIP = 1;
     private static final int GZIP_DELTA = 2;
 
-    // The optional parts of a clearance. Provisos are sent only under cluster format 2.
+    // The optional parts of a clearance.
     private static final int HAS_VISIBLE = 1;
     private static final int HAS_PROVISOS = 2;
 
@@ -186,13 +186,12 @@ final class Wire {
 
     static byte[] pack(Report report) {
         Load load = report.load();
-        // A node of 6335daf knows no such state, and reads nothing after the seconds.
+        // The layout is that of 0.5.0, with its flag for one state and its unused field.
         boolean behind = report.state() == FailureDetector.State.BEHIND;
         return new Packer()
                 .tag(FORMAT)
                 .text((behind ? FailureDetector.State.WAITING : report.state()).name())
-                // How busy the machine is, in percent. A node of 6335daf would shed tables to one that claimed less.
-                .fixed(Double.doubleToLongBits(100))
+                .fixed(0)
                 .number(load.weight())
                 .number(load.seconds())
                 .number(load.delayNanos())
@@ -205,10 +204,8 @@ final class Wire {
         Unpacker in = open(packed);
         FailureDetector.State state = FailureDetector.State.valueOf(in.text());
         var _ = in.fixed();
-        int weight = in.count();
-        int seconds = in.count();
-        Load load = in.hasMore() ? new Load(weight, seconds, in.number(), in.count()) : new Load(weight, seconds, 0, 0);
-        return new Report(in.hasMore() && in.flag() ? FailureDetector.State.BEHIND : state, load);
+        Load load = new Load(in.count(), in.count(), in.number(), in.count());
+        return new Report(in.flag() ? FailureDetector.State.BEHIND : state, load);
     }
 
     private static Unpacker open(byte[] packed) {

@@ -130,12 +130,11 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
                 .with(new Clearance(basis, confined, null, true, visible(request, needs, current), provisos)));
     }
 
-    /** Null unless the principal has only the lesser grant. A node of an earlier release would not check its proviso. */
+    /** Null unless the principal has only the lesser grant. */
     private static Needs.@Nullable Alternative alternative(Request request, Grant need, Rules current) {
         Principal principal = request.caller().principal();
         Needs.Alternative lesser = Needs.alternativeTo(need, request.operation());
         return lesser != null
-                        && current.isUpgraded()
                         && !current.allows(principal, need.level(), need.scope())
                         && current.allows(principal, lesser.grant().level(), need.scope())
                 ? lesser

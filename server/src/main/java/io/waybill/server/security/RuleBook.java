@@ -28,7 +28,7 @@ final class RuleBook {
     private static final Duration MAX_TIME_ALONE = Duration.ofHours(1);
 
     /** What a node goes by while it has not lately caught up with a majority. */
-    static final Rules ONLY_ADMIN = new Rules(List.of(), List.of(), List.of(), false);
+    static final Rules ONLY_ADMIN = new Rules(List.of(), List.of(), List.of());
 
     private final Ledger ledger;
     private final Revocations revocations;
@@ -136,10 +136,7 @@ final class RuleBook {
     private synchronized Rules read(long currentAtNanos) {
         copy = ledger.read(rows -> {
             byte[] version = rows.get(RuleRows.VERSION);
-            Rules rules =
-                    Arrays.equals(version, copy.version()) && copy.rules().isUpgraded() == RuleRows.isUpgraded(rows)
-                            ? copy.rules()
-                            : RuleRows.read(rows);
+            Rules rules = Arrays.equals(version, copy.version()) ? copy.rules() : RuleRows.read(rows);
             return new Copy(rules, version, currentAtNanos);
         });
         return copy.rules();

@@ -89,7 +89,6 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
 
     void join(Principal author, Membership membership) {
         change(author, Scope.CATALOG, transaction -> {
-            requireUpgraded();
             checkArgument(!Membership.isGroup(membership.member()), "A group cannot be a member of another");
             Principal member = find(transaction, membership.member());
             if (!transaction.exists(membership.key())) {
@@ -123,9 +122,6 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
     /** Replaces what a principal or group holds on a scope. */
     void set(Principal author, Grant grant) {
         change(author, grant.scope(), transaction -> {
-            if (grant.level() == Level.APPEND || Membership.isGroup(grant.principal())) {
-                requireUpgraded();
-            }
             Principal holder = find(transaction, grant.principal());
             byte[] key = RuleRows.key(grant);
             if (grant.level() != Level.NONE) {
@@ -191,13 +187,6 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
                     .forEach(mark -> transaction.delete(mark.key()));
             return Effect.GIVES;
         });
-    }
-
-    private void requireUpgraded() {
-        if (!RuleRows.isUpgraded(ledger.rows())) {
-            throw new UnavailableException(
-                    "Groups and the level 'append' can be used once every member of the cluster runs this release");
-        }
     }
 
     private void countEarlierRevocations(Transaction transaction, Grant grant) {

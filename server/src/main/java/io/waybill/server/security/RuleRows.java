@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.GrantKeys;
 import io.waybill.ledger.Condition;
@@ -61,11 +60,6 @@ final class RuleRows {
 
     static Packer membershipsOf(String member) {
         return kind('m').text(member);
-    }
-
-    /** Whether every node knows groups, creators and the level {@code append}. */
-    static boolean isUpgraded(Rows rows) {
-        return ClusterFormat.isPastFirst(rows);
     }
 
     /** A principal with a secret, of which this is the SHA-256. */
@@ -127,10 +121,7 @@ final class RuleRows {
 
     static Rules read(Rows rows) {
         return new Rules(
-                all(rows, 'p', Account::read),
-                all(rows, 'g', RuleRows::grant),
-                all(rows, 'm', Membership::read),
-                isUpgraded(rows));
+                all(rows, 'p', Account::read), all(rows, 'g', RuleRows::grant), all(rows, 'm', Membership::read));
     }
 
     static List<Former> formers(Rows rows) {

@@ -33,7 +33,6 @@ final class Rules {
     private final List<Grant> grants;
     private final ImmutableListMultimap<String, Membership> byMember;
     private final ImmutableListMultimap<String, Membership> byGroup;
-    private final boolean upgraded;
     private final Map<String, Holding> holdings = new HashMap<>();
 
     /** What one principal or group holds on a scope and below it. A check walks down these, so it is linear in a name. */
@@ -47,10 +46,9 @@ final class Rules {
     /** A name whose grants count for a principal, and the membership that makes them count if the catalog keeps it. */
     record Holder(String name, @Nullable Membership through) {}
 
-    Rules(List<Account> accounts, List<Grant> grants, List<Membership> memberships, boolean upgraded) {
+    Rules(List<Account> accounts, List<Grant> grants, List<Membership> memberships) {
         this.byMember = Multimaps.index(memberships, Membership::member);
         this.byGroup = Multimaps.index(memberships, Membership::group);
-        this.upgraded = upgraded;
         accounts.forEach(account -> this.accounts.put(account.name(), account));
         this.grants = grants;
         child(holdings, ADMIN).level = Level.ADMIN;
@@ -71,11 +69,6 @@ final class Rules {
 
     List<Membership> membersOf(String group) {
         return byGroup.get(group);
-    }
-
-    /** See {@link RuleRows#isUpgraded}. */
-    boolean isUpgraded() {
-        return upgraded;
     }
 
     /** Every principal and group that is in a rule. */

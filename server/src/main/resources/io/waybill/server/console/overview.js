@@ -53,9 +53,8 @@ export async function overview(_, gaps) {
 }
 
 /** A sentence for each node whose figures are missing. */
-export const unheard = (nodes) => nodes.filter((node) => !node.vitals).map((node) => (node.state === "unreachable"
-  ? `${node.id} did not report, so its latest requests and its tables' writers are missing.`
-  : `${node.id} runs an earlier release, which reports no failures, stages or starving writers.`));
+export const unheard = (nodes) => nodes.filter((node) => !node.vitals).map((node) =>
+  `${node.id} did not report, so its latest requests and its tables' writers are missing.`);
 
 export const writers = (rows, more = []) =>
   grid(rows, [["Writer", (writer) => code(writer.name)], ...more, ...TALLY], "No writers were seen in the last minute.");

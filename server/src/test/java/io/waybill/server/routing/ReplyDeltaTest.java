@@ -27,7 +27,7 @@ class ReplyDeltaTest {
     private final List<Segment> segments = new ArrayList<>();
     private final Owner owner = new Owner();
     private final Peer peer = new Peer("owner", owner);
-    private final ReplyCache cache = new ReplyCache(() -> !owner.isOld);
+    private final ReplyCache cache = new ReplyCache();
 
     @Test
     void onlyWhatIsNewCrossesBetweenNodes() {
@@ -74,18 +74,6 @@ class ReplyDeltaTest {
         assertThat(load(Operation.LOAD_TABLE)).isGreaterThan(10 * 4096);
     }
 
-    @Test
-    void anOwnerOfAnEarlierReleaseIsMadeNoOffer() {
-        owner.isOld = true;
-        owner.reading = offer -> {
-            assertThat(offer).isNull();
-            return null;
-        };
-        add(10, 4096);
-        load(Operation.LOAD_TABLE);
-        assertThat(load(Operation.LOAD_TABLE)).isGreaterThan(10 * 4096);
-    }
-
     /** Checks the reply, and returns how many bytes the owner sent for it. */
     private int load(Operation operation) {
         Caller caller = new Caller("anyone", "client", null, new UUID(0, 0), null);
@@ -111,7 +99,6 @@ class ReplyDeltaTest {
 
     private final class Owner implements Messenger {
         UnaryOperator<Offer> reading = offer -> offer;
-        boolean isOld;
         int sent;
 
         @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Longs;
 import com.google.common.reflect.Reflection;
-import io.waybill.catalog.ClusterFormat;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
@@ -17,7 +16,6 @@ import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,7 +54,6 @@ class RevocationsTest {
 
     @Test
     void aRestoredClusterRepeatsEachWayOfLeavingAGroupAndALoweringFromAppend() {
-        upgrade();
         List.of("oidc:stays", "oidc:leaves", "oidc:removed")
                 .forEach(member -> editor.join(ADMIN, new Membership("group:a", member)));
         editor.join(ADMIN, new Membership("group:removed", "oidc:stays"));
@@ -77,13 +74,11 @@ class RevocationsTest {
     @Test
     void aMembershipThatIsGivenAgainOutlivesTheNextRestore() {
         List<Edit> empty = backUp();
-        upgrade();
         editor.join(ADMIN, ANA);
         editor.leave(ADMIN, ANA);
         editor.join(ADMIN, ANA);
         editor.remove(ADMIN, ANA.group());
         restore(empty);
-        upgrade();
         editor.join(ADMIN, ANA);
 
         restore(backUp());
@@ -93,7 +88,6 @@ class RevocationsTest {
 
     @Test
     void aNodeThatIsCutOffLearnsFromStorageThatAMemberHasLeft() {
-        upgrade();
         editor.join(ADMIN, ANA);
         grant(ANA.group(), Level.READ);
         Ledger cutOff = new MemoryLedger(System::currentTimeMillis);
@@ -107,18 +101,6 @@ class RevocationsTest {
 
         assertThat(notices.hasMissedOne(Principal.named(ANA.member()), known, true))
                 .isTrue();
-    }
-
-    @Test
-    void noRuleThatAnOlderNodeWouldMisreadIsStoredBeforeEveryNodeIsUpgraded() {
-        assertThatThrownBy(() -> editor.join(ADMIN, ANA)).hasMessageContaining("once every member");
-        assertThatThrownBy(() -> grant("oidc-group:a", Level.READ)).hasMessageContaining("once every member");
-        assertThatThrownBy(() -> grant("oidc:ana", Level.APPEND)).hasMessageContaining("once every member");
-        assertThat(book.current().join().isUpgraded()).isFalse();
-
-        upgrade();
-
-        assertThat(book.current().join().isUpgraded()).isTrue();
     }
 
     @Test
@@ -360,13 +342,6 @@ class RevocationsTest {
         old.set(ADMIN, new Grant("etl", onOld, Scope.CATALOG));
         ledger.propose(Takeover.of(ledger)).join();
         return List.copyOf(book.current().join().grants());
-    }
-
-    /** The first round records what the node knows, and the second raises the format. */
-    private void upgrade() {
-        ClusterFormat format = new ClusterFormat(ledger, "n1", ClusterFormat.NEWEST);
-        format.negotiate(Set.of("n1"));
-        format.negotiate(Set.of("n1"));
     }
 
     private void addWriter(String name) {

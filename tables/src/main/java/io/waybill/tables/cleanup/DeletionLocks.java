@@ -36,8 +36,6 @@ import java.util.stream.Stream;
  *
  * <p>If a deletion gets no answer, or its deleter outlives the lease, its file is among the {@link UnfinishedDeletions}, and
  * gets a {@link PathLock} no later than its batch ends or is forgotten.
- *
- * <p>Releases up to 6335daf know only the locks of single paths, so no batch may be locked before cluster format 2.
  */
 public record DeletionLocks(Ledger ledger) {
     /** Deletions start only early in the lease. The rest of it is for the last of them to reach storage. */
@@ -60,10 +58,8 @@ public record DeletionLocks(Ledger ledger) {
      *
      * @param paths files, and directories with a closing slash, which stand for all the files in them
      * @param beganMillis the ledger's time before the change first asked storage for anything
-     * @param besideOldNodes whether a node of a release up to 6335daf may be deleting
      */
-    public void admit(
-            Collection<String> paths, long beganMillis, boolean besideOldNodes, Consumer<Condition> conditions) {
+    public void admit(Collection<String> paths, long beganMillis, Consumer<Condition> conditions) {
         Supplier<UnfinishedDeletions> unfinished = Suppliers.memoize(this::unfinished);
         Map<Long, List<LockedBatch>> byArea = new HashMap<>();
         Map<String, List<LockedBatch>> byDirectory = new HashMap<>();
@@ -86,8 +82,6 @@ public record DeletionLocks(Ledger ledger) {
             }
             if (lock.untilMillis() != 0) {
                 unfinished.get().refuse(path);
-            }
-            if (lock.untilMillis() != 0 || besideOldNodes) {
                 conditions.accept(lock.isUnchanged());
             }
         }
@@ -113,7 +107,7 @@ public record DeletionLocks(Ledger ledger) {
     /** If a deletion in a directory has got in the way of a change, asks that the next wait until it has been tried again. */
     public void askForPause(String directory, long beganMillis) {
         try {
-            admit(List.of(directory), beganMillis, false, _ -> {});
+            admit(List.of(directory), beganMillis, _ -> {});
         } catch (UnavailableException _) {
             long until = ledger.now() + PAUSE_MILLIS + 2 * (ledger.now() - beganMillis);
             var _ = propose(

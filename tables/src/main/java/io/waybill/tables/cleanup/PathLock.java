@@ -9,7 +9,7 @@ import io.waybill.ledger.Unpacker;
 
 /**
  * The lock of one file or directory. A {@link LockedBatch} leaves these where its deletions may still be on their way, and
- * releases up to 6335daf take them for every deletion.
+ * releases up to 0.3.0 left them for every deletion.
  *
  * @param untilMillis the time until which the path may be deleted, or 0 if it has no lock
  */

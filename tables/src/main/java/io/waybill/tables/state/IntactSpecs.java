@@ -1,7 +1,5 @@
 package io.waybill.tables.state;
 
-import io.waybill.ledger.FormatLevel;
-
 /**
  * The partition specs that have lost no rows since they were the table's newest, at its first snapshot or at a sink's
  * delete. What a later spec holds was then inserted there, and not moved. A spec is intact only on record, so one whose
@@ -20,7 +18,6 @@ public final class IntactSpecs {
         if (spec == table.defaultSpecId()
                 && table.spec().isPartitioned()
                 && table.specs().stream().allMatch(it -> it.specId() <= spec)
-                && FormatLevel.numberIn(draft.lineage().rows().get(FormatLevel.key())) >= 3
                 && !contain(draft, spec)) {
             draft.lineage().rows().put(key(draft, spec), new byte[0]);
         }

@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One place where a {@link Run} landed, as {@link Runs} stores it. Nodes of earlier releases read and write the same
- * bytes during an upgrade.
+ * One place where a {@link Run} landed, as {@link Runs} stores it.
  *
  * @param listsAll on the first landing of a run's record, whether the record has every landing that the run ever had
  * @param lapsed the highest number whose record an earlier release let lapse and noted here, or {@link Runs#NONE}
@@ -50,7 +49,7 @@ record Landing(long number, Place place, Receipt receipt, boolean listsAll, long
         return new Landing(number, place, receipt, listsAll, number);
     }
 
-    /** A record has no lapsed numbers, so that field carries this. Earlier releases drop it, which only adds doubt. */
+    /** A record has no lapsed numbers, so that field carries this. */
     boolean hasNoParts() {
         return lapsed == number;
     }
@@ -58,7 +57,7 @@ record Landing(long number, Place place, Receipt receipt, boolean listsAll, long
     private static Landing read(Unpacker in) {
         long number = in.number();
         if (in.flag()) {
-            var _ = in.number();
+            var _ = in.number(); // the run before it, which releases up to 0.5.0 named
         }
         Place place = Place.read(in);
         Receipt receipt = Receipt.read(in);
@@ -67,9 +66,7 @@ record Landing(long number, Place place, Receipt receipt, boolean listsAll, long
     }
 
     private void write(Packer out) {
-        // Earlier releases walk down a series by a number that is stored here. Naming the next lower one skips none.
-        out.number(number).flag(number > 0);
-        receipt.write(place.write(number > 0 ? out.number(number - 1) : out));
+        receipt.write(place.write(out.number(number).flag(false)));
         if (lapsed == Runs.NONE) {
             out.number(0);
         } else {

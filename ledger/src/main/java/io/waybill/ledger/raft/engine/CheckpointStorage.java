@@ -42,9 +42,6 @@ public final class CheckpointStorage extends LocalSnapshotStorage {
      */
     static final int CHUNK_BYTES = 500_000;
 
-    /** Nodes of 6335daf ask for so much. */
-    private static final int MAX_CHUNK_BYTES = 2 << 20;
-
     private static final Logger LOG = LoggerFactory.getLogger(CheckpointStorage.class);
     private static final Internal<FileService, ?> READERS = Internal.of(FileService.class, "fileReaderMap", Map.class);
 
@@ -67,8 +64,7 @@ public final class CheckpointStorage extends LocalSnapshotStorage {
             FileReader reader = readers.get(request.getReaderId()) instanceof FileReader offered
                     ? offered
                     : readerOf(folderOf(request.getReaderId()));
-            ByteBufferCollector chunk =
-                    ByteBufferCollector.allocate(Math.clamp(request.getCount(), 1, MAX_CHUNK_BYTES));
+            ByteBufferCollector chunk = ByteBufferCollector.allocate(Math.clamp(request.getCount(), 1, CHUNK_BYTES));
             int size = reader.readFile(chunk, request.getFilename(), request.getOffset(), request.getCount());
             return GetFileResponse.newBuilder()
                     .setReadSize(size)

@@ -15,8 +15,6 @@ import io.waybill.ledger.raft.guard.Profile.Memory;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -50,7 +48,6 @@ public final class DiskGuard {
     private final Marks marks;
     private final long appliedIndex;
     private final TermRecovery termRecovery;
-    private final Set<String> pastFirstFormat = ConcurrentHashMap.newKeySet();
     private boolean knowsItsTerm;
     private volatile @Nullable LogId floor;
     private volatile boolean trusted;
@@ -79,11 +76,6 @@ public final class DiskGuard {
 
     public boolean isTrusted() {
         return trusted;
-    }
-
-    /** The nodes that showed a release after 6335daf while this one's log was empty. A founder hears all the others then. */
-    public Set<String> pastFirstFormat() {
-        return Set.copyOf(pastFirstFormat);
     }
 
     Memory memory() {
@@ -150,11 +142,6 @@ public final class DiskGuard {
      */
     void consider(Survey survey, Supplier<Survey> widened) {
         LogId own = engine.lastEntry();
-        survey.profiles().forEach((node, profile) -> {
-            if (own.getIndex() == 0 && profile.life() != 0) {
-                pastFirstFormat.add(node.id());
-            }
-        });
         Optional<Profile> longest = survey.profiles().values().stream()
                 .filter(profile -> !reaches(own, profile.lastEntry()))
                 .max(comparing(Profile::lastEntry));

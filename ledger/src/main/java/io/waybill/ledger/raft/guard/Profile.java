@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * @param askersMark how far the asker once said that its own disk had got
  * @param clockConfirmed whether a majority of the wall clocks has agreed with {@code ledgerMillis}
  * @param storesMarks whether storage has lately taken its mark, without which its vote commits nothing
- * @param life a random number, which changes when the node restarts, or 0 from a release that never vouches
+ * @param life a random number, which changes when the node restarts
  * @param witness whether it was a trusted voter and not vouching, just before it read {@code lastEntry}
- * @param reservedTerm the last term that it knows to be reserved, or 0 from a release that reserves none
+ * @param reservedTerm the last term that it knows to be reserved
  * @param formerVoters the voters before a change that its log has only the beginning of, or none
  */
 public record Profile(
@@ -84,9 +84,9 @@ public record Profile(
                 Member.readAll(in),
                 Memory.values()[in.tag()],
                 in.flag(),
-                in.hasMore() ? in.fixed() : 0,
-                in.hasMore() && in.flag(),
-                in.hasMore() ? in.number() : 0,
-                in.hasMore() ? Member.readAll(in) : List.of());
+                in.fixed(),
+                in.flag(),
+                in.number(),
+                Member.readAll(in));
     }
 }

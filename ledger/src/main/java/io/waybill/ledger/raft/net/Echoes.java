@@ -44,7 +44,7 @@ final class Echoes {
     /** An answer begins with two flags. No refusal's text has this byte. */
     private static final byte YES = 1;
 
-    /** In the second flag: some echo has begun to fail. Earlier releases read it as no. */
+    /** In the second flag: some echo has begun to fail. */
     private static final byte MAYBE = 2;
 
     final Member peer;

@@ -5,7 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.MessageToByteEncoder;
 import io.netty.handler.codec.MessageToMessageDecoder;
 import io.netty.handler.flush.FlushConsolidationHandler;
@@ -14,7 +14,6 @@ import io.waybill.ledger.Unpacker;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One message between nodes.
@@ -29,7 +28,7 @@ public record Frame(int code, long call, long cluster, String from, String to, b
     static final int FAILED = 1;
     static final int REFUSED = 2;
 
-    /** No handler saw the request. Releases up to 60f72f1d take this for {@link #FAILED}. */
+    /** No handler saw the request. */
     static final int TURNED_AWAY = 3;
 
     /** The code of a request that only gives a quiet connection something to carry. */
@@ -39,10 +38,11 @@ public record Frame(int code, long call, long cluster, String from, String to, b
     private static final int MAX_BYTES = 1 << 30;
     private static final int PREAMBLE_BYTES = 22;
 
-    /** An earlier release's receipts repeat the head of the first preamble, and differ from one only in having no body. */
     private static final byte[] PREAMBLE_BODY = {0};
 
     private static final String DAMAGED = "A message was damaged on its way";
+    private static final String TOO_OLD = "It runs a release before 0.5.0, unless its first message was damaged."
+            + " Upgrade all nodes to 0.5.0 first, or stop them all before you replace any";
 
     Frame reply(int outcome, byte[] answer) {
         return new Frame(outcome, call, cluster, to, from, answer);
@@ -92,37 +92,32 @@ public record Frame(int code, long call, long cluster, String from, String to, b
     /**
      * A frame's checksum comes too late for its length: with a bit flipped there, the receiver would take all later frames
      * for the rest of this one. So a <i>preamble</i> gives the length first, under a checksum of its own. It has the form
-     * of a probe, with the length for a cluster, so that releases up to 60f72f1d pass over it. Those send none.
+     * of a probe, with the length for a cluster. Releases before 0.5.0 send none, and are refused by that.
      */
-    private static final class Splitter extends LengthFieldBasedFrameDecoder {
+    private static final class Splitter extends ByteToMessageDecoder {
         private static final int LENGTH_AT = 7;
         private static final int CHECKSUM_AT = PREAMBLE_BYTES - Integer.BYTES;
 
-        Splitter() {
-            super(MAX_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-        }
+        private boolean hasHeard;
 
         @Override
-        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
-            if (in.readableBytes() < PREAMBLE_BYTES) {
-                boolean mayBePreamble =
-                        in.readableBytes() < Integer.BYTES || in.getInt(in.readerIndex()) == CHECKSUM_AT;
-                return mayBePreamble ? null : super.decode(context, in);
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (in.readableBytes() < PREAMBLE_BYTES + Integer.BYTES) {
+                return;
             }
             ByteBuf next = in.slice();
-            boolean nameless = next.getShort(LENGTH_AT + Long.BYTES) == 0;
-            if (nameless
-                    && checksum(next.nioBuffer(Integer.BYTES, CHECKSUM_AT - Integer.BYTES))
-                            == next.getInt(CHECKSUM_AT)) {
-                if (in.readableBytes() < 2 * PREAMBLE_BYTES) {
-                    return null;
-                }
-                checkState(
-                        next.getInt(0) == CHECKSUM_AT && next.getLong(LENGTH_AT) == next.getInt(PREAMBLE_BYTES),
-                        DAMAGED);
-                in.skipBytes(PREAMBLE_BYTES);
+            int length = next.getInt(PREAMBLE_BYTES);
+            checkState(
+                    next.getInt(0) == CHECKSUM_AT
+                            && next.getLong(LENGTH_AT) == length
+                            && checksum(next.nioBuffer(Integer.BYTES, CHECKSUM_AT - Integer.BYTES))
+                                    == next.getInt(CHECKSUM_AT),
+                    hasHeard ? DAMAGED : TOO_OLD);
+            hasHeard = true;
+            checkState(length >= 0 && length <= MAX_BYTES, "A message of %s bytes is too long", length);
+            if (in.readableBytes() >= PREAMBLE_BYTES + Integer.BYTES + length) {
+                out.add(in.skipBytes(PREAMBLE_BYTES + Integer.BYTES).readRetainedSlice(length));
             }
-            return super.decode(context, in);
         }
     }
 

@@ -35,7 +35,6 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
 
     private final long openedAt = MachineClock.REAL_TIME.nanoTime();
     private final Map<Long, CompletableFuture<byte[]>> calls = new ConcurrentHashMap<>();
-    private final Topic.Lane lane;
     private final MachineClock clock;
     private final ScheduledExecutorService thread;
     private final ChannelFuture connection;
@@ -43,12 +42,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
     private int quietChecks;
     private volatile String failure = "The connection closed";
 
-    Link(
-            Topic.Lane lane,
-            MachineClock clock,
-            ScheduledExecutorService thread,
-            Function<ChannelHandler, ChannelFuture> connect) {
-        this.lane = lane;
+    Link(MachineClock clock, ScheduledExecutorService thread, Function<ChannelHandler, ChannelFuture> connect) {
         this.clock = clock;
         this.thread = thread;
         heardAt = clock.nanoTime();
@@ -141,8 +135,7 @@ final class Link extends SimpleChannelInboundHandler<Frame> {
         if (reply == null) {
             return;
         }
-        // Releases up to 60f72f1d refuse an echo, which still shows that it got there.
-        switch (lane == Topic.Lane.ECHOES ? Frame.OK : frame.code()) {
+        switch (frame.code()) {
             case Frame.OK -> reply.complete(frame.body());
             case Frame.REFUSED ->
                 reply.completeExceptionally(new IllegalArgumentException(new String(frame.body(), UTF_8)));

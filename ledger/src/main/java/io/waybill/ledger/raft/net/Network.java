@@ -204,7 +204,7 @@ public final class Network implements AutoCloseable {
     }
 
     private Link open(Member peer, Lane lane) {
-        Link link = new Link(lane, config.clock(), thread(lane), handler -> connect(peer, lane, handler));
+        Link link = new Link(config.clock(), thread(lane), handler -> connect(peer, lane, handler));
         link.watch(() -> {
             if (mayReach(peer)) {
                 link.tell(frame(peer, Frame.PROBE, Frame.NO_REPLY, new byte[0]));

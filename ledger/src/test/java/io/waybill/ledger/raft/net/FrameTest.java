@@ -1,6 +1,7 @@
 package io.waybill.ledger.raft.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -8,7 +9,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class FrameTest {
@@ -40,28 +40,9 @@ class FrameTest {
     }
 
     @Test
-    void aFrameOfAnEarlierReleaseNeedsNoPreamble() {
-        EmbeddedChannel receiver = channel();
-        receiver.writeInbound(withoutPreamble());
-
-        assertThat(receiver.<Frame>readInbound().body()).isEqualTo(BODY);
-    }
-
-    /** It takes the first preamble for a probe, and makes its receipts from that one's head. */
-    @Test
-    void anEarlierReleasesReceiptIsNotTakenForAPreamble() {
-        for (int length = 0; length < 1000; length++) {
-            ByteBuf head = Unpooled.copiedBuffer(encoded(), Integer.BYTES, 13).setLong(3, length);
-            CRC32C checksum = new CRC32C();
-            checksum.update(head.nioBuffer());
-            ByteBuf receipt = Unpooled.buffer().writeInt(17).writeBytes(head).writeInt((int) checksum.getValue());
-            EmbeddedChannel receiver = channel();
-
-            receiver.writeInbound(receipt.writeBytes(withoutPreamble()));
-
-            assertThat(receiver.<Frame>readInbound().body()).isEmpty();
-            assertThat(receiver.<Frame>readInbound().body()).isEqualTo(BODY);
-        }
+    void aNodeOfAReleaseThatSendsNoPreambleIsRefusedWithWhatToDo() {
+        assertThatThrownBy(() -> channel().writeInbound(withoutPreamble()))
+                .hasMessageContaining("Upgrade all nodes to 0.5.0 first");
     }
 
     private static ByteBuf withoutPreamble() {
