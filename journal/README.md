@@ -143,6 +143,7 @@ Each page records one decision: the problem, the options with their numbers, and
 
 ## Operating a cluster
 
+- [Rolling upgrades from one release back](one-release-back.md)
 - [One StatefulSet, whose readiness outlasts an election](deployment.md)
 - [The launcher and local clusters](local-cluster.md)
 - [Metrics, the console and one address](watching-a-cluster.md)
