@@ -7,5 +7,5 @@
 - **Fix:** `literals.py` binds each literal to a value that the column can hold, and adjusts the operator by the side on which the literal lies. The same rule serves a file from before its column was widened. `corrections.py` decodes doubles itself.
 - **Tests:** `test_filters.py`, which also compares drawn filters with a plain model. `test_stock` runs its cases without the corrections.
 - **Not chosen:** refusing a fraction, which SQL allows. Binding `!= 1.5` to "always true", which would match nulls.
-- **Left:** a `datetime` that is compared with a `date` column still means its day. A change would make a retention job's `day < now` delete one more day than before.
+- **Left:** times and large whole numbers, until [a later fix](python-filters-cut-times.md).
   A manifest that PyIceberg has already rewritten with a rounded partition is not repaired.

@@ -5,7 +5,7 @@ import operator
 import random
 import struct
 from ctypes import c_float
-from datetime import date, datetime
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -85,6 +85,67 @@ def test_a_float_is_compared_in_32_bits(cluster: Cluster, name: str) -> None:
 
     assert_selects(table, "kg = 0.1", [1])
     assert_takes(table, "kg > 0.1", [2])
+
+
+@pytest.mark.parametrize(
+    ("kind", "held", "rows", "matched"),
+    [
+        ("float", 2**24, f"kg >= {2**24 + 1}", []),
+        ("float", 2**24, f"kg < '{2**24 + 1}'", [1]),
+        ("double", 2**53, f"kg in (5, {2**53 + 1})", []),
+        ("double", 2**53 + 4, f"kg > {2**53 + 3}", [1]),
+        ("double", 2**53, f"kg = {2**53}", [1]),
+        ("float", 0, e.GreaterThanOrEqual("kg", 1e-50), []),
+        ("double", 0, "kg > '-1e-400'", [1]),
+        ("double", math.inf, "kg <= '1e400'", []),
+        ("float", math.inf, "kg = '1e400'", []),
+        ("double", math.inf, "kg = 'inf'", [1]),
+        ("double", 0.1, "kg = 0.1", [1]),
+    ],
+)
+def test_only_a_fractions_last_digits_are_rounded(
+    cluster: Cluster, name: str, kind: str, held: float, rows: str | e.BooleanExpression, matched: list[int]
+) -> None:
+    assert_takes(table_of(pa.table({"id": [1], "kg": pa.array([float(held)], kind)}), cluster, name), rows, matched)
+
+
+class WithNanos(datetime):
+    """As a timestamp of pandas."""
+
+    nanosecond = 1
+
+
+EAST = timezone(timedelta(hours=2))
+MOMENTS = pa.table({"id": [1], "day": [date(2027, 1, 9)], "at": [datetime(2027, 1, 9)], "hour": [time(12)]})
+
+
+@pytest.mark.parametrize(
+    ("column", "moment"),
+    [
+        ("day", datetime(2027, 1, 9, 12)),
+        ("day", datetime(1969, 12, 31, 12)),
+        ("day", datetime(2027, 1, 10, tzinfo=EAST)),
+        ("day", "2027-01-09T12:00:00"),
+        ("at", WithNanos(2027, 1, 9)),
+        ("at", "2027-01-09T00:00:00.000000001"),
+        ("hour", time(12, tzinfo=EAST)),
+        ("hour", "12:00:00+02:00"),
+        ("hour", "12:00:00.000000001"),
+    ],
+)
+def test_no_time_is_cut_to_fit_its_column(cluster: Cluster, name: str, column: str, moment: Any) -> None:
+    table = table_of(MOMENTS, cluster, name)
+
+    with pytest.raises(ValueError, match=r"cannot hold|Could not convert|Invalid timestamp"):
+        table.delete(e.GreaterThanOrEqual(column, moment))
+    with pytest.raises(ValueError, match=r"cannot hold|Could not convert|Invalid timestamp"):
+        table.scan(e.In(column, [moment, MOMENTS[column][0].as_py().isoformat()])).count()
+    assert ids(table) == [1]
+
+
+@pytest.mark.parametrize(("column", "moment"), [("day", datetime(2027, 1, 9)), ("hour", "12:00:00.000000000Z")])
+def test_a_time_that_loses_nothing_is_taken(cluster: Cluster, name: str, column: str, moment: Any) -> None:
+    assert_takes(table_of(MOMENTS, cluster, name), e.EqualTo(column, moment), [1])
 
 
 def test_a_partition_of_a_double_keeps_its_64_bits(cluster: Cluster, name: str) -> None:

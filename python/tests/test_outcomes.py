@@ -14,7 +14,7 @@ from pyiceberg.catalog import load_catalog
 from pyiceberg.exceptions import CommitFailedException, CommitStateUnknownException, OAuthError, RESTError
 from pyiceberg.expressions.parser import parse
 from pyiceberg.io import InputFile
-from pyiceberg.table import DataScan
+from pyiceberg.table import DataScan, Transaction
 from pyiceberg.table.update.snapshot import ManageSnapshots
 from pyiceberg.types import StringType
 from test_catalog import SCHEMA, ids, landed_then, ours, rows
@@ -258,14 +258,40 @@ def test_another_delete_or_an_append_under_a_deletes_number_is_not_called_done(c
     assert ids(table) == [2]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="An append is one of an overwrite's steps")
-def test_an_append_under_an_overwrites_number_is_not_called_done(cluster: Cluster, name: str) -> None:
+def delete_and_append(transaction: Transaction) -> None:
+    transaction.delete("id = 1", RUN)
+    transaction.append(rows(2), RUN)
+
+
+def append_and_drop_files(transaction: Transaction) -> None:
+    transaction.append(rows(2), RUN)
+    with transaction.update_snapshot(RUN).delete() as files:
+        files.delete_by_predicate(parse("id = 1"))
+
+
+@pytest.mark.filterwarnings("ignore:Delete operation did not match")
+@pytest.mark.parametrize(
+    "overwrite",
+    [
+        lambda transaction: transaction.overwrite(rows(2), snapshot_properties=RUN),
+        lambda transaction: transaction.dynamic_partition_overwrite(rows(1), RUN),
+        delete_and_append,
+        append_and_drop_files,
+    ],
+)
+def test_an_append_under_an_overwrites_number_is_not_called_done(
+    cluster: Cluster, name: str, overwrite: Callable[[Transaction], None]
+) -> None:
     table = ours(*cluster.uris).create_table(name, SCHEMA)
+    table.update_spec().add_identity("id").commit()
     table.append(rows(1))
-    table.overwrite(rows(2), snapshot_properties=RUN)
+    for _ in ("the run", "its rerun"):
+        with table.transaction() as transaction:
+            overwrite(transaction)
 
     with pytest.raises(RESTError, match="another change"):
         table.append(rows(3), RUN)
+    assert len(ids(table)) == 1
 
 
 def test_the_rerun_of_an_overwrite_that_found_no_rows_is_done(cluster: Cluster, name: str) -> None:

@@ -6,6 +6,7 @@ import multiprocessing
 import sys
 from collections.abc import Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor
+from datetime import datetime
 from unittest.mock import Mock
 
 import pytest
@@ -42,6 +43,8 @@ CASES = {
     "nan": ("test_filters", "test_a_scan_finds_a_nan_beside_one_other_value", "kg is nan"),
     "fraction": ("test_filters", "test_an_integer_is_compared_with_the_number_as_written", "kg >= 2.4", [3]),
     "quoted": ("test_filters", "test_an_integer_is_compared_with_the_number_as_written", f"kg = '{2**53 + 1}'", []),
+    "whole": ("test_filters", "test_only_a_fractions_last_digits_are_rounded", "float", 2**24, "kg >= 16777217", []),
+    "time-of-day": ("test_filters", "test_no_time_is_cut_to_fit_its_column", "day", datetime(2027, 1, 9, 12)),
     "zero": ("test_filters", "test_a_set_with_a_zero_has_both_zeros", "double", "kg in (0, 5)", [1, 2, 3]),
     "zero-key": ("test_filters", "test_an_upsert_finds_a_key_of_zero", 0.0, 0.0),
     "null-struct": ("test_filters", "test_a_member_of_a_null_struct_is_null", "leg.kg is not null", [1]),

@@ -24,7 +24,7 @@ from pyiceberg.partitioning import _to_partition_representation
 from pyiceberg.transforms import TimeTransform, TruncateTransform
 from pyiceberg.types import DoubleType, FloatType, LongType
 
-from waybill.literals import as_float, bind_comparison, bind_set
+from waybill.literals import as_float, bind_comparison, bind_set, refuse_cut_times
 
 _stock_project = TruncateTransform.project
 _stock_translate = _ColumnNameTranslator.visit_bound_predicate
@@ -80,6 +80,7 @@ def _all_match(file: _StrictMetricsEvaluator, predicate: BoundPredicate) -> bool
 def install() -> None:
     LiteralPredicate.bind = bind_comparison  # type: ignore
     SetPredicate.bind = bind_set  # type: ignore
+    refuse_cut_times()
     TruncateTransform.project = _project  # type: ignore
     TimeTransform.project = _within_calendar(TimeTransform.project)  # type: ignore
     TimeTransform.strict_project = _within_calendar(TimeTransform.strict_project)  # type: ignore

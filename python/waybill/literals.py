@@ -3,14 +3,20 @@
 PyIceberg swaps a number that a column cannot hold for one nearby and keeps the operator, or drops the test and so takes
 nulls too. Here a bound literal is always a value of its column, and the operator makes up for the difference.
 Partitions, bounds and rows are all judged by bound filters, so they agree.
+
+PyIceberg also cuts from a time whatever its literal or column lacks. That raises here, since no operator makes up for
+it: whoever writes `day < now` may or may not mean today.
 """
 
-import math
+import re
 import struct
+import sys
+from datetime import datetime, time, timedelta
 from decimal import MAX_PREC, ROUND_DOWN, Context, Decimal
 from typing import Any, NamedTuple
 
 from pyiceberg import expressions as e
+from pyiceberg.expressions import literals
 from pyiceberg.expressions.literals import (
     DecimalLiteral,
     DoubleLiteral,
@@ -22,6 +28,7 @@ from pyiceberg.expressions.literals import (
 )
 from pyiceberg.schema import Schema
 from pyiceberg.types import DecimalType, DoubleType, FloatType, IcebergType, IntegerType, LongType
+from pyiceberg.utils.datetime import datetime_to_micros, micros_to_days, micros_to_timestamp, time_to_micros
 
 _NUMBERS = (DecimalLiteral, DoubleLiteral, FloatLiteral, LongLiteral, StringLiteral)
 
@@ -70,14 +77,8 @@ def _for_every_value(truth: bool, column: e.BoundTerm, any_value: Literal[Any]) 
 
 
 def _neighbour(given: Literal[Any], kind: IcebergType) -> _Neighbour:
-    if isinstance(kind, DoubleType):
-        return _Neighbour(_OfDouble(given.to(kind).value), 0)
-    if isinstance(kind, FloatType):
-        number = given.to(DoubleType()).value
-        within = number if math.isinf(number) else min(max(number, kind.min), kind.max)
-        # Whoever compares a `float` with 0.1 means the 0.1 that it holds.
-        meant = as_float(number) if within == number and not isinstance(given, _OfDouble) else number
-        return _beside(meant, FloatLiteral(as_float(within)))
+    if isinstance(kind, FloatType | DoubleType):
+        return _floating_neighbour(given, kind)
     if isinstance(kind, DecimalType) and isinstance(given, _NUMBERS):
         # Not cut to the precision, which a truncated partition's value may exceed.
         exact, step = Decimal(str(given.value)), Decimal(1).scaleb(-kind.scale)
@@ -90,5 +91,50 @@ def _neighbour(given: Literal[Any], kind: IcebergType) -> _Neighbour:
     return _beside(exact, literal(min(max(int(exact), kind.min), kind.max)))
 
 
+def _floating_neighbour(given: Literal[Any], kind: FloatType | DoubleType) -> _Neighbour:
+    number, exact = given.to(DoubleType()).value, Decimal(given.value)
+    greatest = kind.max if isinstance(kind, FloatType) else sys.float_info.max
+    within = number if exact.is_infinite() else min(max(number, -greatest), greatest)
+    near = FloatLiteral(as_float(within)) if isinstance(kind, FloatType) else _OfDouble(within)
+    # Whoever compares a `float` with 0.1 means the 0.1 that it holds. Nobody means another whole number, or zero.
+    is_whole = Decimal(str(given.value)).as_tuple().exponent == 0
+    is_exact = is_whole or isinstance(given, _OfDouble) or within != number or near.value == 0
+    return _beside(exact if is_exact else near.value, near)
+
+
 def _beside(meant: float | Decimal, near: Literal[Any]) -> _Neighbour:
     return _Neighbour(near, (meant > near.value) - (meant < near.value))
+
+
+def refuse_cut_times() -> None:
+    """Replaces the conversions that lose part of a time, where literals call them and nowhere else."""
+    vars(literals).update(
+        micros_to_days=_whole_days,
+        datetime_to_micros=_whole_micros,
+        time_to_micros=_micros_of_time,
+        time_str_to_micros=_micros_of_text,
+    )
+
+
+def _whole_days(micros: int) -> int:
+    if timedelta(microseconds=micros) % timedelta(days=1):
+        raise ValueError(f"A date column cannot hold the time of day in {micros_to_timestamp(micros)}. Give a date")
+    return micros_to_days(micros)
+
+
+def _whole_micros(moment: datetime) -> int:
+    if getattr(moment, "nanosecond", 0):  # Those of pandas have them.
+        raise ValueError(f"A filter cannot hold the nanoseconds in {moment}. Round it to microseconds")
+    return datetime_to_micros(moment)
+
+
+def _micros_of_time(moment: time) -> int:
+    if moment.tzinfo is not None and moment.utcoffset() != timedelta():
+        raise ValueError(f"A time column cannot hold the zone of {moment!r}. Give a time without one")
+    return time_to_micros(moment)
+
+
+def _micros_of_text(text: str) -> int:
+    if re.search(r"[.,]\d{6}0*[1-9]", text):
+        raise ValueError(f"A time column cannot hold the nanoseconds in {text}. Round it to microseconds")
+    return _micros_of_time(time.fromisoformat(text))

@@ -66,6 +66,8 @@ class WaybillTransaction(Transaction):
         # By these the catalog tells a writer's rerun from another change under its number.
         self._steps: list[str] = []
         self._additions = 0
+        # Whether a call has asked for rows to go, even if it found none.
+        self._removes = False
         self._in_step = False
         self._step_branch = MAIN_BRANCH
         # During a call that names no branch: how many updates came before it.
@@ -175,6 +177,9 @@ class WaybillTransaction(Transaction):
         self._assert_branches_read()
         named = [summary for summary in _summaries(self._updates) if summary[WRITER] is not None]
         steps = ",".join(self._steps) if named else ""
+        if self._removes:
+            # A rerun may lack steps, so a plain append would pass for the rerun of an overwrite.
+            steps = steps.replace(Operation.APPEND.value, "refill")
         for summary in named:
             summary[STEPS] = steps
         with stating(steps):
@@ -223,6 +228,8 @@ class WaybillTransaction(Transaction):
             self._chain_start = outer
 
     def _note_run(self, snapshot_properties: dict[str, str], branch: str | None) -> None:
+        """For a call that removes what it finds, and so may make no snapshot."""
+        self._removes = True
         writer = snapshot_properties.get(WRITER)
         if writer is not None and self._kept.get((writer, branch), "") != snapshot_properties.get(_SEQUENCE):
             self._idle[writer, branch] = dict(snapshot_properties)
@@ -261,6 +268,7 @@ class WaybillTransaction(Transaction):
             self._additions += 1
         if kind == Operation.APPEND.value:
             return
+        self._removes = True
         if summary[ADDED_DATA_FILES] is not None:
             self._note_numbered("rows")
         elif summary[WRITER] is None or self._removes_files(snapshot):
