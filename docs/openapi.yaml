@@ -743,7 +743,7 @@ components:
 
     Finding:
       type: string
-      enum: [metadata-limit, small-files, delete-files, manifests, history, stranded-files, unknown]
+      enum: [metadata-limit, small-files, delete-files, manifests, history, stranded-files, merge-seen, unknown]
 
     Health:
       type: object

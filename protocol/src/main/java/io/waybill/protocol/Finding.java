@@ -13,6 +13,7 @@ public enum Finding {
     MANIFESTS("Run the compaction job"),
     HISTORY(METADATA_LIMIT.remedy),
     STRANDED_FILES("Set waybill.managed=true"),
+    MERGE_SEEN("Set the withdrawn waybill.rebase.no-merges to false, or to true if nobody runs a MERGE any more"),
     UNKNOWN("Run the compaction job, which counts the files itself");
 
     /** A table property: the {@link #surplusFiles} that the compaction job could not merge, as in many small partitions. */

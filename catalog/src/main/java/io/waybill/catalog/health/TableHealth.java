@@ -65,6 +65,9 @@ public record TableHealth(
         if (!counts.onlyAppends() && Boolean.parseBoolean(properties.apply(Retention.ENABLED)) && !isManaged) {
             scores.put(Finding.STRANDED_FILES, 1.0);
         }
+        if (counts.hasSeenMerge()) {
+            scores.put(Finding.MERGE_SEEN, 1.0);
+        }
         scores.values().removeIf(score -> score < 1);
         return new TableHealth(
                 name, counts, isManaged, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
@@ -85,6 +88,7 @@ public record TableHealth(
             case STRANDED_FILES ->
                 "Expiry alone deletes no data file that a commit has removed. %,d snapshots have expired"
                         .formatted(counts.expiredSnapshots());
+            case MERGE_SEEN -> "A MERGE landed though none was to run here, so appends that may be MERGEs are strict";
             case UNKNOWN -> "The summary of its current snapshot lacks a count of files, bytes or manifests";
         };
     }

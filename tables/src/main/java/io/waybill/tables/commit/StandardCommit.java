@@ -332,6 +332,12 @@ public final class StandardCommit implements Change {
             Encryption.requireKeysKept(before, draft, updates);
         }
         statisticsExist.get();
+        for (SentSnapshot snapshot : sent.values()) {
+            List<MetadataUpdate> withdrawal = consent.withdrawalAfter(snapshot.sent(), draft.definition());
+            if (before != null && !withdrawal.isEmpty()) {
+                new Updates(draft, withdrawal, warehouse).finish();
+            }
+        }
     }
 
     /** One that finds nothing to remove sends no updates, and still cleans up after any other that overlaps it. */

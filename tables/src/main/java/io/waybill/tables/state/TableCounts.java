@@ -11,6 +11,7 @@ import static org.apache.iceberg.SnapshotSummary.TOTAL_FILE_SIZE_PROP;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Rows;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotsPerMilli how fast they came, since the start of its last {@link Window} or else of its history. It is 0
  *     for a short history
  * @param heldBySinks how many snapshots that window had to show for its sinks
+ * @param hasSeenMerge whether one of its properties is {@link RebaseConsent#WITHDRAWN}
  */
 public record TableCounts(
         long tableId,
@@ -44,7 +46,8 @@ public record TableCounts(
         boolean onlyAppends,
         double limitShare,
         double snapshotsPerMilli,
-        long heldBySinks) {
+        long heldBySinks,
+        boolean hasSeenMerge) {
 
     /** No number or flag is longer, and a node holds these for every table. */
     private static final int MAX_VALUE_LENGTH = 32;
@@ -82,7 +85,11 @@ public record TableCounts(
                 main == null || main.lastNonAppend() == 0,
                 limitShare,
                 limitShare == 0 ? 0 : pace(rows, lineage, head),
-                oldestHeld == 0 ? 0 : Math.min(Sinks.MAX_STRETCH, head.snapshotsAdded() - oldestHeld + 1));
+                oldestHeld == 0 ? 0 : Math.min(Sinks.MAX_STRETCH, head.snapshotsAdded() - oldestHeld + 1),
+                properties
+                        .propertyStream()
+                        .anyMatch(it -> RebaseConsent.isWithdrawal(
+                                it.getKey(), it.getValue().asText())));
     }
 
     /**

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.state.WindowRule;
 import java.lang.reflect.Field;
 import java.time.Duration;
@@ -54,7 +55,7 @@ public final class PropertyRules {
     /** Refuses bad values, except those that were there before: a table must be able to correct them one by one. */
     public static void check(Map<String, String> before, Map<String, String> after) {
         after.forEach((name, value) -> {
-            if (!value.equals(before.get(name))) {
+            if (!value.equals(before.get(name)) && !RebaseConsent.isWithdrawal(name, value)) {
                 check(name, value);
             }
         });

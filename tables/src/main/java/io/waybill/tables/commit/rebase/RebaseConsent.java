@@ -1,13 +1,16 @@
 package io.waybill.tables.commit.rebase;
 
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,12 @@ public record RebaseConsent(
      */
     public static final String OVER_APPENDS = "waybill.rebase.over-appends";
 
+    /**
+     * The catalog puts this in place of a {@link #NO_MERGES} that a MERGE has disproved. Every release reads it as false. See
+     * journal/bugs/no-merges-is-not-enforced.md.
+     */
+    public static final String WITHDRAWN = "withdrawn";
+
     public static final RebaseConsent WITHHELD = new RebaseConsent(false, "", (_, _) -> null);
 
     private static final List<String> ISOLATION_LEVELS = List.of(
@@ -75,6 +84,25 @@ public record RebaseConsent(
     /** @param kinds those of the commit's snapshots */
     public Reach reach(Definition table, Set<WriteKind> kinds) {
         return !kinds.isEmpty() && isGiven(table) ? reachWith(it -> holds(it, table), kinds) : Reach.NOTHING;
+    }
+
+    /**
+     * What a landing snapshot does to the owner's word on its writer. That writer's next MERGE may match no row, and would
+     * then pass for an INSERT. A writer that keeps its own commits strict does not rest on that word, and cannot break it.
+     */
+    public List<MetadataUpdate> withdrawalAfter(SnapshotInfo snapshot, Definition table) {
+        if (Boolean.FALSE.equals(header) || !WriteKind.isMerge(snapshot)) {
+            return List.of();
+        }
+        String own = NO_MERGES + "." + principal;
+        String word = principal.isEmpty() || properties.apply(table, own) == null ? NO_MERGES : own;
+        return Boolean.parseBoolean(properties.apply(table, word))
+                ? List.of(new MetadataUpdate.SetProperties(Map.of(word, WITHDRAWN)))
+                : List.of();
+    }
+
+    public static boolean isWithdrawal(String property, String value) {
+        return property.startsWith(NO_MERGES) && value.equals(WITHDRAWN);
     }
 
     /** A sentence for a 409, which names each setting that would have given the commit this reach. Empty if none would. */

@@ -6,6 +6,7 @@ import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.SnapshotSummary;
 
@@ -33,6 +34,7 @@ public enum WriteKind {
     /** One whose effect depends on its place in history, so that it lands only on its own parent. */
     PINNED;
 
+    private static final List<String> SPARK_MERGE = List.of("spark.merge-into.");
     private static final List<String> SPARK_STATEMENTS = List.of("spark.merge-into.", "spark.update.", "spark.delete.");
 
     /** These writers search the table's history for an earlier copy of their work. */
@@ -84,6 +86,21 @@ public enum WriteKind {
     public static boolean mayReadEachSnapshot(SnapshotInfo snapshot) {
         WriteKind kind = of(snapshot, false);
         return (kind == ROW_LEVEL || kind == OPAQUE) && snapshot.summary().containsKey("iceberg-version");
+    }
+
+    /** Only Spark from 4.1 on labels a MERGE. Any other shows by leaving more rows than it found, as no UPDATE or DELETE does. */
+    static boolean isMerge(SnapshotInfo snapshot) {
+        if (hasAny(snapshot.summary(), SPARK_MERGE)) {
+            return true;
+        }
+        if (snapshot.is(DataOperations.APPEND) || of(snapshot, false) != ROW_LEVEL) {
+            return false;
+        }
+        ToLongFunction<String> rows = name -> requireNonNullElse(snapshot.count(name), 0L);
+        return rows.applyAsLong(SnapshotSummary.ADDED_RECORDS_PROP)
+                        + rows.applyAsLong(SnapshotSummary.REMOVED_POS_DELETES_PROP)
+                > rows.applyAsLong(SnapshotSummary.DELETED_RECORDS_PROP)
+                        + rows.applyAsLong(SnapshotSummary.ADDED_POS_DELETES_PROP);
     }
 
     public boolean isAppend() {
