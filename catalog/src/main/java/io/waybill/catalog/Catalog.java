@@ -266,8 +266,8 @@ public final class Catalog {
             case VIEW_EXISTS -> synced(rows -> Views.exists(rows, request.table()));
             case LIST_NAMESPACES -> synced(rows -> Namespaces.list(rows, request));
             case LOAD_NAMESPACE ->
-                synced(rows -> Namespaces.load(
-                        rows, request.namespace(), new NamespaceLocations(rows, warehouse, request.caller())));
+                synced(rows ->
+                        Namespaces.load(rows, request.namespace(), new NamespaceLocations(rows, warehouse, request)));
             case NAMESPACE_EXISTS -> synced(rows -> Namespaces.exists(rows, request.namespace()));
             case LOOK_UP_KEY ->
                 Reply.json(decider.lookUp(request.name(), request.caller().principal()));
@@ -409,7 +409,7 @@ public final class Catalog {
 
     private NamespaceLocations locations(Request request) {
         Parallel.await(ledger.sync());
-        return new NamespaceLocations(ledger.rows(), warehouse, request.caller());
+        return new NamespaceLocations(ledger.rows(), warehouse, request);
     }
 
     private Reply synced(Function<Rows, Reply> reader) {

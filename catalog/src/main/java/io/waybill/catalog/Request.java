@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One call to the catalog, free of its transport.
@@ -51,6 +52,11 @@ public record Request(
 
     public Sender sender() {
         return new Sender(parameters.getOrDefault("library", ""), caller.key() != null, flag("sees-all-history"));
+    }
+
+    /** The location that the client has as its warehouse, unless that is the first. */
+    public @Nullable String clientLocation() {
+        return parameters.get("client-location");
     }
 
     public TableIdentifier table() {

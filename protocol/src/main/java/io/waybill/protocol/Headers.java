@@ -14,6 +14,9 @@ public final class Headers {
     /** Request: who is asking, so that a writer that lost can be given a turn. {@code /v1/config} hands one out. */
     public static final String CLIENT = "Waybill-Client";
 
+    /** Request: where its sender's new tables must lie, URL-encoded. {@code /v1/config} hands it to a client that names a further location. */
+    public static final String LOCATION = "Waybill-Location";
+
     /** Request: the versions that an append's sender holds. Its receipt then describes the versions that it made. */
     public static final String HELD = "Waybill-Held";
 

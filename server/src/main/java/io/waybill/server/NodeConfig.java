@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.waybill.catalog.Settings;
 import io.waybill.ledger.raft.Member;
+import io.waybill.server.api.WarehouseNames;
 import io.waybill.server.http.Listener;
 import io.waybill.storage.Storage;
 import java.io.IOException;
@@ -24,7 +25,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.iceberg.util.PropertyUtil;
 
 /** A node's settings: a properties file, overridden by {@code WAYBILL_*} variables. */
@@ -185,9 +185,8 @@ public final class NodeConfig {
     }
 
     /** What a client's {@code warehouse} may be. */
-    List<String> warehouseNames() {
-        return Stream.concat(list(Option.WAREHOUSE).stream(), list(Option.WAREHOUSE_NAMES).stream())
-                .toList();
+    WarehouseNames warehouseNames() {
+        return new WarehouseNames(list(Option.WAREHOUSE), list(Option.WAREHOUSE_NAMES));
     }
 
     /** The FileIO properties of the node itself. */

@@ -13,6 +13,7 @@ import io.waybill.ledger.Messenger;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Keys;
 import io.waybill.server.api.IcebergApi;
+import io.waybill.server.api.WarehouseNames;
 import io.waybill.server.http.Acceptor;
 import io.waybill.server.http.Gate;
 import io.waybill.server.http.Listener;
@@ -111,7 +112,7 @@ final class FakeNode implements Messenger, AutoCloseable {
                         () -> CompletableFuture.completedFuture(
                                 Keys.mint(System.currentTimeMillis(), ThreadLocalRandom.current())),
                         Map.of("s3.endpoint", "http://127.0.0.1:1"),
-                        List.of("s3://warehouse", "prod"),
+                        new WarehouseNames(List.of("s3://warehouse", "s3://süd/wh/"), List.of("prod")),
                         null)
                 .routes());
         routes.add(Route.instant("GET /livez", Route.Access.ANYONE, _ -> Reply.noContent()));

@@ -266,6 +266,27 @@ class HttpTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "X-Client-Version, Apache Iceberg 1.10.0",
+        "User-Agent, PyIceberg/0.9.1",
+        "User-Agent, Apache-HttpClient/5.5"
+    })
+    void aClientThatNamesAFurtherLocationRepeatsItOrIsRefused(String header, String client) {
+        String config = "/v1/config?warehouse=s3://s%C3%BCd/wh";
+        node.catalog = request -> Reply.noContent().with("Asked", "" + "s3://süd/wh".equals(request.clientLocation()));
+
+        String location = ConfigResponseParser.fromJson(
+                        new String(node.get(config, header, client).body(), UTF_8))
+                .overrides()
+                .get("header.Waybill-Location");
+
+        assertThat(node.get(TABLE, "Waybill-Location", location).headers().firstValue("Asked"))
+                .contains("true");
+        assertThat(node.get(TABLE, "Waybill-Location", "%z").statusCode()).isEqualTo(400);
+        assertThat(text(node.get(config, "User-Agent", "duckdb/v1.5"))).contains("400", "s3://warehouse");
+    }
+
     static FakeNode node(Listener.Limits limits) {
         return new FakeNode("n1", new ConcurrentHashMap<>(), limits);
     }

@@ -2,6 +2,7 @@ package io.waybill.catalog.names;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.hash.Hashing;
+import io.waybill.catalog.Request;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
 import io.waybill.ledger.KeyTag;
@@ -48,7 +49,21 @@ public final class Homes {
         String chosen = Inherited.from(rows, namespace).get(LOCATION);
         return chosen != null && isUsable(chosen, warehouse)
                 ? LocationUtil.stripTrailingSlash(chosen)
-                : warehouse.root() + "/" + safe(namespace.toString());
+                : under(warehouse.root(), namespace);
+    }
+
+    static String under(String root, Namespace namespace) {
+        return root + "/" + safe(namespace.toString());
+    }
+
+    /** A job that names one bucket must not fill another. */
+    public static void requireWhereAsked(Request request, String location) {
+        String asked = request.clientLocation();
+        if (asked != null && !Locations.isUnder(asked, location)) {
+            throw Refusal.badRequest("""
+                    %s is not in this client's warehouse, %s. Set the 'location' of namespace %s to a directory there, \
+                    or leave the client's 'warehouse' unset""".formatted(location, asked, request.namespace()));
+        }
     }
 
     /** Whether tables can be put below a location, which may be a warehouse itself. */

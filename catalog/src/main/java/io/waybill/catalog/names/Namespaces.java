@@ -42,8 +42,8 @@ public final class Namespaces {
     public static Outcome create(Transaction transaction, JsonNode body, NamespaceLocations locations) {
         Namespace namespace =
                 Refusal.ifInvalid(() -> Namespace.of(JsonUtil.getStringArray(JsonUtil.get("namespace", body))));
-        Map<String, String> properties = stringMap(body, "properties");
         Names.requireValid(namespace);
+        Map<String, String> properties = locations.withDefault(namespace, stringMap(body, "properties"));
         requireValid(namespace, properties);
         if (transaction.exists(Names.key(namespace))) {
             throw new Refusal(Problem.ALREADY_EXISTS, "Namespace already exists: " + namespace);

@@ -182,6 +182,7 @@ public final class TableWrites {
         TableIdentifier name = nameIn(request, body);
         Parallel.await(ledger.sync()); // For the namespace's location, which no condition covers.
         TableMetadata metadata = Refusal.ifInvalid(() -> newTable(name, body));
+        Homes.requireWhereAsked(request, metadata.location());
         if (!flag(body, "stage-create")) {
             return commit(
                     request,

@@ -99,6 +99,7 @@ public final class Views {
                         wanted.schema())
                 .build());
         requireAllowed(request, Map.of(), view);
+        Homes.requireWhereAsked(request, view.location());
         String file = newFile(transaction, name, view, request, new Territory(home, Map.of()));
         byte[] row = ViewRows.of(view, file);
         Names.take(transaction, name, row);

@@ -2,7 +2,6 @@ package io.waybill.server.api;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.Lists;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
@@ -17,7 +16,6 @@ import io.waybill.server.http.Call;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
-import io.waybill.tables.files.Locations;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +39,7 @@ public final class IcebergApi {
     private final Service catalog;
     private final Supplier<CompletableFuture<UUID>> spareKeys;
     private final Map<String, String> clientProperties;
-    private final List<String> warehouses;
+    private final WarehouseNames warehouses;
     private final @Nullable Delegation delegation;
     private final List<Route> endpoints = Lists.newArrayList(
             route("GET /v1/namespaces", Operation.LIST_NAMESPACES),
@@ -83,19 +81,18 @@ public final class IcebergApi {
 
     /**
      * @param spareKeys mints a key from the ledger's time
-     * @param warehouses the names and locations by which a client may ask for this catalog
      * @param delegation null if engines bring their own keys to storage
      */
     public IcebergApi(
             Service catalog,
             Supplier<CompletableFuture<UUID>> spareKeys,
             Map<String, String> clientProperties,
-            List<String> warehouses,
+            WarehouseNames warehouses,
             @Nullable Delegation delegation) {
         this.catalog = catalog;
         this.spareKeys = spareKeys;
         this.clientProperties = clientProperties;
-        this.warehouses = warehouses.stream().map(IcebergApi::canonical).toList();
+        this.warehouses = warehouses;
         this.delegation = delegation;
         if (delegation != null) {
             endpoints.addAll(delegation.routes(
@@ -105,23 +102,11 @@ public final class IcebergApi {
 
     public List<Route> routes() {
         List<Route> routes = new ArrayList<>(endpoints);
-        routes.add(Route.of(
-                "GET /v1/config", Access.READER, call -> config(call.query().getOrDefault("warehouse", ""))));
+        routes.add(Route.of("GET /v1/config", Access.READER, this::config));
         return routes;
     }
 
-    private static String canonical(String warehouse) {
-        return CharMatcher.is('/').trimTrailingFrom(Locations.canonical(warehouse));
-    }
-
-    private Reply config(String warehouse) {
-        // Otherwise a job that means another catalog would write to this one.
-        if (!warehouse.isEmpty() && !warehouses.contains(canonical(warehouse))) {
-            return Reply.error(
-                    Problem.NO_SUCH_WAREHOUSE,
-                    "This catalog is not the warehouse '%s'. Leave the client's 'warehouse' unset, or use one of %s"
-                            .formatted(warehouse, warehouses));
-        }
+    private Reply config(Call call) {
         ObjectNode config = JsonUtil.mapper().createObjectNode();
         // Reports would be dropped, and a stock client sends one for every commit and scan.
         ObjectNode defaults = config.putObject("defaults")
@@ -131,7 +116,7 @@ public final class IcebergApi {
             delegation.clientDefaults().forEach(defaults::put);
         }
         clientProperties.forEach(defaults::put);
-        config.putObject("overrides");
+        warehouses.overridesFor(call).forEach(config.putObject("overrides")::put);
         config.put("idempotency-key-lifetime", Ledger.KEY_LIFETIME.toString());
         ArrayNode listed = config.putArray("endpoints");
         endpoints.forEach(
@@ -174,6 +159,10 @@ public final class IcebergApi {
         String library = library(call);
         if (library != null) {
             parameters.put("library", library);
+        }
+        String location = WarehouseNames.locationIn(call);
+        if (location != null) {
+            parameters.put("client-location", location);
         }
         // A path has one of these at most.
         String name = call.variable("table") + call.variable("view") + call.variable("key");
