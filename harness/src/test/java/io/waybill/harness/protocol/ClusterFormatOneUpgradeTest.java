@@ -4,8 +4,9 @@ import org.junit.jupiter.api.Test;
 
 class ClusterFormatOneUpgradeTest extends UpgradeScenario {
     @Test
+    @Fixture.From(Fixture.CLUSTER_FORMAT_ONE)
     void itsDataAndBackupsOpenWhole() throws Exception {
-        upgradeAndRestore("6335daf");
+        upgradeAndRestore();
         assertWhole();
     }
 }

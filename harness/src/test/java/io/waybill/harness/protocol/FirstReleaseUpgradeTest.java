@@ -6,16 +6,17 @@ import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** Apart, since it waits for five minutes. */
 class FirstReleaseUpgradeTest extends UpgradeScenario {
     @Test
+    @Fixture.From(Fixture.FIRST_RELEASE)
     void dataAndBackupsOpenWholeAndNoKeyThatItMayHaveDecidedIsTaken() throws Exception {
-        upgradeAndRestore("f05b5af");
+        upgradeAndRestore();
         assertThat(changeUnderANewKey()).isEqualTo(422);
         assertThat(change(admin())).isEqualTo(422);
 
+        FixtureRunner.skip(Duration.ofMinutes(5));
         // A request without a key gets one that is dated by the ledger, whose time is a moment behind the client's.
-        await().atMost(Duration.ofMinutes(10))
+        await().atMost(Duration.ofMinutes(5))
                 .pollInterval(Duration.ofSeconds(1))
                 .until(() -> changeUnderANewKey() == 200 && change(admin()) == 200);
         assertWhole();

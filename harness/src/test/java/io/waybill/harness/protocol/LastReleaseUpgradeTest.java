@@ -46,14 +46,16 @@ class LastReleaseUpgradeTest extends UpgradeScenario {
 
     @Test
     void itsDataAndBackupsOpenWhole() throws Exception {
-        upgradeAndRestore(Release.LAST);
+        fillOn(Release.last());
+        finishAndStop();
+        upgradeAndRestore();
         assertWhole();
     }
 
     /** Old nodes apply what upgraded ones propose, and take over the tables that those have written. */
     @Test
     void itsNodesAreUpgradedOneAtATimeWhileEveryNodeCommits() throws Exception {
-        fillOn(Release.at(Release.LAST));
+        fillOn(Release.last());
         try (RESTCatalog catalog = connect()) {
             List<Table> tables = IntStream.range(0, TABLES)
                     .mapToObj(number -> catalog.createTable(TableIdentifier.of("db", "mixed" + number), Commit.SCHEMA))

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +13,13 @@ import java.util.stream.Stream;
 
 /** An earlier release, taken from this repository's history and built by its own launcher on first use. */
 record Release(Path checkout) {
-    /** 0.5.0, the only release whose nodes and clients work beside this version. */
-    static final String LAST = "f051ea10";
-
-    private static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
+    static final Path REPOSITORY = Path.of("..").toAbsolutePath().normalize();
     private static final int NO_HISTORY = 3;
+
+    /** The only release whose nodes and clients work beside this version. */
+    static Release last() throws IOException, InterruptedException {
+        return at(Files.readString(REPOSITORY.resolve("testing/last-release")).strip());
+    }
 
     /** Skips the test in a copy of the sources that has no history. */
     static Release at(String commit) throws IOException, InterruptedException {
@@ -32,6 +35,11 @@ record Release(Path checkout) {
         Object[] command = Stream.concat(Stream.of(checkout.resolve("waybill")), Stream.of(words))
                 .toArray();
         finish(start(checkout, variables, command));
+    }
+
+    /** Runs any program, which must succeed. */
+    static void run(Path directory, Object... words) throws IOException, InterruptedException {
+        finish(start(directory, Map.of(), words));
     }
 
     private static Process start(Path directory, Map<String, String> variables, Object... words) throws IOException {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ReleasedClientsUpgradeTest extends UpgradeScenario {
     @Test
     void theLastReleasesClientsWriteOnThroughARollingUpgrade() throws Exception {
-        Release release = Release.at(Release.LAST);
+        Release release = Release.last();
         fillOn(release);
         try (Job java = startJava(release);
                 Job python = startPython(release)) {
@@ -87,7 +87,7 @@ class ReleasedClientsUpgradeTest extends UpgradeScenario {
             assertThat(process.exitValue())
                     .as("the exit status after %s", contentOf(log.toFile()))
                     .isZero();
-            assertThat(lines().getFirst()).as("where its client came from").contains(Release.LAST);
+            assertThat(lines().getFirst()).as("where its client came from").contains("/.waybill/releases/");
         }
 
         private List<String> lines() {

@@ -3,11 +3,10 @@ package io.waybill.harness.protocol;
 import org.junit.jupiter.api.Test;
 
 class StoreFiveUpgradeTest extends UpgradeScenario {
-    private static final String RELEASE = "d2cc0ff";
-
     @Test
+    @Fixture.From(Fixture.STORE_FIVE)
     void itsDataAndBackupsOpenWhole() throws Exception {
-        upgradeAndRestore(RELEASE);
+        upgradeAndRestore();
         assertWhole();
     }
 }

@@ -3,11 +3,10 @@ package io.waybill.harness.protocol;
 import org.junit.jupiter.api.Test;
 
 class StoreFourUpgradeTest extends UpgradeScenario {
-    private static final String RELEASE = "a9b2637";
-
     @Test
+    @Fixture.From(Fixture.STORE_FOUR)
     void itsDataAndBackupsOpenWhole() throws Exception {
-        upgradeAndRestore(RELEASE);
+        upgradeAndRestore();
         assertWhole();
     }
 }

@@ -4,8 +4,9 @@ import org.junit.jupiter.api.Test;
 
 class StoreThreeUpgradeTest extends UpgradeScenario {
     @Test
-    void dataAndBackupsOf27a0e44OpenWhole() throws Exception {
-        upgradeAndRestore("27a0e44");
+    @Fixture.From(Fixture.STORE_THREE)
+    void itsDataAndBackupsOpenWhole() throws Exception {
+        upgradeAndRestore();
         assertWhole();
     }
 }

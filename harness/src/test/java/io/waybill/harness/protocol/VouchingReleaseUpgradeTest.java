@@ -6,21 +6,16 @@ import static org.awaitility.Awaitility.await;
 import io.waybill.cli.LocalService;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The voters of 60f72f1d vouch by default, and this version's do not. */
+/** The voters of 0.4.0 vouch by default, and this version's do not. */
 class VouchingReleaseUpgradeTest extends UpgradeScenario {
-    private final List<String> acknowledged = new ArrayList<>();
-
     /** The old notes must still be read, and must then be closed, so that the next power cut needs no third voter. */
     @Test
+    @Fixture.From(Fixture.VOUCHING)
     void votersThatCrashedWhileTheyVouchedWaitForEachOtherOnceMore() throws Exception {
-        fillOn(Release.at("60f72f1d"));
         List<LocalService> two = cluster.nodes().subList(0, 2);
-        cutThePowerWhileVouching();
-
         cluster.blob().start().awaitReady();
         two.forEach(LocalService::start);
         for (LocalService node : two) {
@@ -39,14 +34,15 @@ class VouchingReleaseUpgradeTest extends UpgradeScenario {
         cluster.nodes().parallelStream().forEach(LocalService::kill);
         two.forEach(LocalService::start);
         two.forEach(LocalService::awaitReady);
-        acknowledged.forEach(name -> succeed(admin.get("/v1/namespaces/" + name)));
-        acknowledged.forEach(name -> admin.send("DELETE", "/v1/namespaces/" + name, ""));
+        told.namespaces.forEach(name -> succeed(admin.get("/v1/namespaces/" + name)));
+        told.namespaces.forEach(name -> admin.send("DELETE", "/v1/namespaces/" + name, ""));
         cluster.start();
         assertWhole();
     }
 
-    /** Storage is frozen before the last look, so that no closing mark can land after it. */
-    private void cutThePowerWhileVouching() {
+    /** Cuts the power while they vouch. Storage is frozen before the last look, so that no closing mark can land after it. */
+    @Override
+    void finishAndStop() {
         List<Rest> nodes = cluster.nodes().stream().map(this::adminAt).toList();
         await().atMost(PATIENCE).until(() -> {
             cluster.blob().resume();
@@ -58,9 +54,9 @@ class VouchingReleaseUpgradeTest extends UpgradeScenario {
     }
 
     private void commit(Rest node) {
-        String name = "busy" + acknowledged.size();
+        String name = "busy" + told.namespaces.size();
         succeed(node.post("/v1/namespaces", "{\"namespace\": [\"%s\"]}".formatted(name)));
-        acknowledged.add(name);
+        told.namespaces.add(name);
     }
 
     private static boolean vouches(Rest node) {
