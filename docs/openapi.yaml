@@ -743,7 +743,7 @@ components:
 
     Finding:
       type: string
-      enum: [metadata-limit, small-files, delete-files, manifests, history, stranded-files, merge-seen, unknown]
+      enum: [metadata-limit, small-files, delete-files, manifests, history, stranded-files, merge-seen, outside-warehouse, unknown]
 
     Health:
       type: object

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What the catalog finds wrong with tables, and in which order. */
 class HealthTest {
     private final TestCatalog catalog = new TestCatalog();
-    private final HealthScan scan = new HealthScan(catalog.ledger, Runnable::run, () -> {});
+    private final HealthScan scan = new HealthScan(catalog.ledger, List.of(catalog.warehouse), Runnable::run, () -> {});
 
     @Test
     void theWorstTableComesFirstAndNoFileIsReadOrWritten() {
@@ -71,7 +71,7 @@ class HealthTest {
             append("secret", 100);
         };
 
-        assertThat(new HealthScan(catalog.ledger, Runnable::run, renaming)
+        assertThat(new HealthScan(catalog.ledger, List.of(catalog.warehouse), Runnable::run, renaming)
                         .rankInBackground()
                         .tables())
                 .isEmpty();

@@ -110,7 +110,7 @@ class SeenMergesTest {
     }
 
     private List<String> findings() {
-        return new HealthScan(catalog.ledger, Runnable::run, () -> {})
+        return new HealthScan(catalog.ledger, List.of(catalog.warehouse), Runnable::run, () -> {})
                 .rank(Namespace.empty(), _ -> true).tables().stream()
                         .flatMap(it -> it.findings().keySet().stream())
                         .map(Finding::label)

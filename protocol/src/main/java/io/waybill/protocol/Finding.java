@@ -14,6 +14,8 @@ public enum Finding {
     HISTORY(METADATA_LIMIT.remedy),
     STRANDED_FILES("Set waybill.managed=true"),
     MERGE_SEEN("Set the withdrawn waybill.rebase.no-merges to false, or to true if nobody runs a MERGE any more"),
+    OUTSIDE_WAREHOUSE(
+            "Add the location to the nodes' warehouse setting, or register a copy with other paths in the table's place"),
     UNKNOWN("Run the compaction job, which counts the files itself");
 
     /** A table property: the {@link #surplusFiles} that the compaction job could not merge, as in many small partitions. */

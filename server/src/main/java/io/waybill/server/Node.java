@@ -152,7 +152,11 @@ public final class Node implements AutoCloseable {
         liveness.watchStorage(storageProbe::silence);
         batching = new Batching(storageProbe::requestTime);
         metrics.watch(batching);
-        ClusterApi cluster = new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory());
+        health = new HealthScan(
+                ledger, config.catalog().warehouses(), halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
+        healthGauges = new HealthGauges(health);
+        ClusterApi cluster =
+                new ClusterApi(config.id(), raft, liveness, security::uriOf, config.backupDirectory(), healthGauges);
 
         catalog = new Catalog(ledger, storage, config.catalog(), Platform.system(this::commitDelay), this::askOwner);
         events = new Events(ledger, Platform.system(this::commitDelay));
@@ -163,8 +167,6 @@ public final class Node implements AutoCloseable {
         router =
                 new Router(liveness, catalog::routeOf, admission, raft.messenger(), limits.buffers(), new ReplyCache());
         metrics.watch(new Gauges(config.id(), cluster::health, raft, catalog, config.dataDirectory(), storageProbe));
-        health = new HealthScan(ledger, halfOfTheCores(), () -> HealthGauges.giveWay(this::commitDelay));
-        healthGauges = new HealthGauges(health);
         metrics.watch(healthGauges);
         metrics.watch(new CertificateGauges(certificates));
         audit = security.auditLog(seams.clock());

@@ -1,19 +1,25 @@
 package io.waybill.server;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.health.HealthScan;
 import io.waybill.catalog.names.ChangedTables;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.archive.Restore;
+import io.waybill.ledger.raft.guard.DataDirectory;
+import io.waybill.ledger.store.Store;
+import io.waybill.protocol.Finding;
 import io.waybill.tables.state.MetadataJson;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.util.JsonUtil;
 
 /** What a restore from the archive may have lost. It is filled in as the restore runs. */
 public final class RestoreReport implements Restore.Observer {
+    private static final int MOST_NAMED = 20;
 
     private final ChangedTables changed = new ChangedTables();
     private Instant lostFrom = Instant.EPOCH;
@@ -32,6 +38,24 @@ public final class RestoreReport implements Restore.Observer {
         tables = changed.in(rows, timeMillis).stream()
                 .map(TableIdentifier::toString)
                 .toList();
+    }
+
+    /** Warns of the tables that a node, just restored from any source, will refuse for their location. */
+    public static void warnOfTablesOutside(NodeConfig config, Consumer<String> lines) {
+        List<String> warehouses = config.catalog().warehouses();
+        List<TableIdentifier> outside;
+        try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), config.self());
+                Store store = Store.open(directory.store())) {
+            outside = HealthScan.outside(store.rows(), warehouses);
+        }
+        if (!outside.isEmpty()) {
+            lines.accept("Warning: tables that lie outside the warehouse %s, and will be refused: %d"
+                    .formatted(String.join(", ", warehouses), outside.size()));
+            outside.stream()
+                    .limit(MOST_NAMED)
+                    .forEach(name -> lines.accept("  " + MetadataJson.quote(name.toString())));
+            lines.accept(Finding.OUTSIDE_WAREHOUSE.remedy() + ".");
+        }
     }
 
     public ObjectNode toJson() {

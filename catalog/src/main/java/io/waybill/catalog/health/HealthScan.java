@@ -39,6 +39,7 @@ public final class HealthScan {
     private static final int TABLES_PER_VIEW = 500;
 
     private final Ledger ledger;
+    private final List<String> warehouses;
     private final Executor workers;
     private final Runnable giveWay;
 
@@ -51,10 +52,24 @@ public final class HealthScan {
      * @param workers platform threads. A scan never blocks, so on virtual ones it would keep commits from their carriers
      * @param giveWay waits while commits wait for a core
      */
-    public HealthScan(Ledger ledger, Executor workers, Runnable giveWay) {
+    public HealthScan(Ledger ledger, List<String> warehouses, Executor workers, Runnable giveWay) {
+        this.warehouses = warehouses;
         this.ledger = ledger;
         this.workers = workers;
         this.giveWay = giveWay;
+    }
+
+    /** The tables whose location is in none of the warehouses, among rows that no node serves yet. */
+    public static List<TableIdentifier> outside(Rows rows, List<String> warehouses) {
+        List<TableIdentifier> tables = new ArrayList<>();
+        Namespaces.forEach(
+                rows,
+                namespace -> Names.forEachTable(rows, namespace, (name, id) -> {
+                    if (TableCounts.isOutside(rows, id, warehouses)) {
+                        tables.add(name);
+                    }
+                }));
+        return tables;
     }
 
     /** Ranks the wanted tables in a namespace and below it. The empty namespace stands for the catalog. */
@@ -145,7 +160,7 @@ public final class HealthScan {
             if (!Objects.equals(Names.tableId(rows.get(Names.key(table.name))), table.id)) {
                 return null;
             }
-            counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES);
+            counts = TableCounts.read(rows, table.id, head, TableHealth.PROPERTIES, warehouses);
             known.put(table.name, counts);
         }
         return TableHealth.of(table.name, counts, table.inherited);

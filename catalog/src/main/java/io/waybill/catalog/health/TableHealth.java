@@ -68,6 +68,9 @@ public record TableHealth(
         if (counts.hasSeenMerge()) {
             scores.put(Finding.MERGE_SEEN, 1.0);
         }
+        if (counts.isOutside()) {
+            scores.put(Finding.OUTSIDE_WAREHOUSE, 1.0);
+        }
         scores.values().removeIf(score -> score < 1);
         return new TableHealth(
                 name, counts, isManaged, scores, scores.isEmpty() ? 0 : Collections.max(scores.values()));
@@ -89,6 +92,8 @@ public record TableHealth(
                 "Expiry alone deletes no data file that a commit has removed. %,d snapshots have expired"
                         .formatted(counts.expiredSnapshots());
             case MERGE_SEEN -> "A MERGE landed though none was to run here, so appends that may be MERGEs are strict";
+            case OUTSIDE_WAREHOUSE ->
+                "Its location is outside the warehouse, where the catalog neither reads nor writes";
             case UNKNOWN -> "The summary of its current snapshot lacks a count of files, bytes or manifests";
         };
     }

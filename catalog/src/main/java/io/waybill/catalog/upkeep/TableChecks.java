@@ -28,6 +28,7 @@ import io.waybill.tables.memory.NoRoom;
 import io.waybill.tables.memory.WorkingMemory;
 import io.waybill.tables.state.CheckRow;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.SnapshotInfo;
@@ -57,7 +58,7 @@ import org.slf4j.LoggerFactory;
  * found. Such a table is unchecked in its {@link CheckRow}. Its first load or commit starts a {@link TableSearch} and waits
  * for it, and the {@link Janitor} gets to the tables that nobody asks for.
  *
- * <p>A search passes if every snapshot is whole. It then removes lost statistics, replaces a lost metadata file, and records that
+ * <p>A search passes if every snapshot is whole, and the table lies in the warehouse, outside which nothing can be found. It then removes lost statistics, replaces a lost metadata file, and records that
  * the table is checked, for all nodes and until the {@link Gap} has a new epoch. A search that does not pass leaves the table
  * alone, so the files can still be brought back. Only on an operator's word does it expire {@link BrokenSnapshots}.
  */
@@ -89,8 +90,14 @@ public final class TableChecks {
     private record Finding(long epoch, @Nullable Failure failure) {}
 
     /** @param inHistory whether the refs are whole */
-    private record Failure(long version, String missingFile, boolean inHistory) {
+    private record Failure(long version, String missingFile, boolean inHistory, boolean isOutside) {
         String reason(TableIdentifier name) {
+            if (isOutside) {
+                return """
+                        Table %s has come back with %s, which is outside the warehouse and may be gone. Add that location \
+                        to the nodes' warehouse setting, register a copy with other paths in place of the table, or have it \
+                        served as it is with `waybill table accept`""".formatted(name, missingFile);
+            }
             String otherwise = inHistory
                     ? "or give up the older snapshots that lack one, and the history behind them,"
                     : "register a later metadata file over it, drop it, or have it served as it is";
@@ -269,13 +276,13 @@ public final class TableChecks {
         if (known != null
                 && known.version == table.head().version()
                 && (!known.inHistory || Arrays.equals(row, awaitingConsent))
-                && !warehouse.exists(known.missingFile)) {
+                && (known.isOutside || !warehouse.exists(known.missingFile))) {
             return new Finding(checked.epoch, known);
         }
         TableSearch search =
                 new TableSearch(warehouse, () -> !basis.conditions().stream().allMatch(it -> it.holds(ledger.rows())));
         try {
-            String missing = search.missingFromHeads(table.heads());
+            String missing = missingOrOutside(table, search);
             if (missing != null) {
                 if (CheckRow.isAboutHistory(row)) { // An accept must now mean this loss.
                     var _ = record(basis, tableId, CheckRow.unchecked(ledger.now()));
@@ -309,8 +316,18 @@ public final class TableChecks {
         }
     }
 
+    /** What keeps a table's refs from being served. Only a register lets in data files that were outside from the start. */
+    private @Nullable String missingOrOutside(TableState table, TableSearch search) {
+        String location = table.definition().metadata().location();
+        if (!warehouse.contains(location)) {
+            return location;
+        }
+        String missing = search.missingFromHeads(table.heads());
+        return missing != null ? missing : search.metOutside(!Footprint.hasAdopted(ledger.rows(), table.id()));
+    }
+
     private Failure fail(TableIdentifier name, TableState table, String missingFile, boolean inHistory) {
-        Failure failure = new Failure(table.head().version(), missingFile, inHistory);
+        Failure failure = new Failure(table.head().version(), missingFile, inHistory, !warehouse.contains(missingFile));
         failures.put(table.id(), failure);
         LOG.warn("{}", MetadataJson.quote(failure.reason(name)));
         return failure;

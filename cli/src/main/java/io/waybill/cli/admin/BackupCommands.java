@@ -97,6 +97,7 @@ public final class BackupCommands {
         } catch (IllegalArgumentException | IllegalStateException | UncheckedIOException | UnavailableException e) {
             throw new Failure("Cannot restore " + source + ": " + e.getMessage(), e);
         }
+        RestoreReport.warnOfTablesOutside(node, output::progress);
     }
 
     /** What a restore from the archive is to do. */

@@ -20,6 +20,13 @@ public final class ClusterCommands {
         JsonNode nodes = client.get("/v1/admin/overview").path("nodes");
         remote.nodeTable(nodes, "id", "uri", "role", "term", "applied", "lag", "archive-lag-seconds", "state");
         ZoneLayout.of(client.get("/v1/nodes")).warnings().forEach(warning -> remote.progress("Warning: " + warning));
+        long outside =
+                client.get("/v1/admin/status").path("tables-outside-warehouse").asLong();
+        if (outside > 0) {
+            remote.progress("""
+                    Warning: tables that lie outside the warehouse, and are refused after a restore: %d. \
+                    `waybill table health --finding outside-warehouse` names them.""".formatted(outside));
+        }
         if (!nodes.valueStream().allMatch(node -> node.path("state").asText().equals("ready"))) {
             throw new Failure("Not every node is ready.");
         }

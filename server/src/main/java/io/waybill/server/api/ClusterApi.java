@@ -9,6 +9,7 @@ import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftLedger;
 import io.waybill.ledger.raft.RaftStatus;
 import io.waybill.ledger.store.Backups;
+import io.waybill.protocol.Finding;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Ownership;
 import io.waybill.protocol.Problem;
@@ -17,6 +18,7 @@ import io.waybill.server.http.Gate;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
+import io.waybill.server.metrics.HealthGauges;
 import io.waybill.server.routing.Liveness;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -38,13 +40,21 @@ public final class ClusterApi {
     private final Liveness liveness;
     private final Function<Member, URI> uriOf;
     private final Path backups;
+    private final HealthGauges health;
 
-    public ClusterApi(String self, RaftLedger ledger, Liveness liveness, Function<Member, URI> uriOf, Path backups) {
+    public ClusterApi(
+            String self,
+            RaftLedger ledger,
+            Liveness liveness,
+            Function<Member, URI> uriOf,
+            Path backups,
+            HealthGauges health) {
         this.self = self;
         this.ledger = ledger;
         this.liveness = liveness;
         this.uriOf = uriOf;
         this.backups = backups;
+        this.health = health;
     }
 
     public List<Route> routes() {
@@ -145,6 +155,7 @@ public final class ClusterApi {
                 .put("applied-index", status.appliedIndex())
                 .put("pending", status.pending())
                 .put("vouching", ledger.isVouching())
+                .putPOJO("tables-outside-warehouse", health.tablesWith(Finding.OUTSIDE_WAREHOUSE))
                 .put("ready", status.ready())
                 .put("problem", status.problem());
     }

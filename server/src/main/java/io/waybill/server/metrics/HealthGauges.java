@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +54,11 @@ public final class HealthGauges implements MeterBinder {
         } catch (UnavailableException e) {
             LOG.debug("The tables' health is left for the next pass", e);
         }
+    }
+
+    /** Null before the first refresh. */
+    public @Nullable Number tablesWith(Finding finding) {
+        return tables.get(finding);
     }
 
     @Override

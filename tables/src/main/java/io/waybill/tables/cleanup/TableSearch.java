@@ -50,6 +50,8 @@ public final class TableSearch {
     private final Map<String, String> lacks = new ConcurrentHashMap<>();
 
     private volatile boolean inHistory;
+    private volatile @Nullable String outsideMetadata;
+    private volatile @Nullable String outsideData;
 
     /** The search was called off before it had an answer. */
     public static final class GaveUp extends RuntimeException {
@@ -73,6 +75,11 @@ public final class TableSearch {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);
+    }
+
+    /** A file that it has met outside the warehouse, where it cannot look: a list or a manifest, or if asked a live file too. */
+    public @Nullable String metOutside(boolean orLiveFile) {
+        return outsideMetadata == null && orLiveFile ? outsideData : outsideMetadata;
     }
 
     /**
@@ -133,7 +140,14 @@ public final class TableSearch {
     }
 
     private void readList(SnapshotInfo snapshot, Consumer<Manifest> manifests) {
+        noteIfOutside(snapshot.manifestList());
         read(snapshot.manifestList(), file -> ManifestListReader.forEach(file, manifests));
+    }
+
+    private void noteIfOutside(String listOrManifest) {
+        if (!warehouse.contains(listOrManifest)) {
+            outsideMetadata = listOrManifest;
+        }
     }
 
     private void search(List<ManifestLists.Read> batch) {
@@ -173,12 +187,14 @@ public final class TableSearch {
     }
 
     private void searchManifests(List<Manifest> manifests) {
+        manifests.forEach(manifest -> noteIfOutside(manifest.path()));
         if (!warehouse.checksDataFiles()) {
             lookFor(Lists.transform(manifests, Manifest::path)).forEach(path -> lacks.put(path, path));
             return;
         }
         List<List<String>> files = warehouse.parallel().map(manifests, this::liveFilesOf);
         List<String> all = files.stream().flatMap(List::stream).toList();
+        all.stream().filter(file -> !warehouse.contains(file)).findFirst().ifPresent(file -> outsideData = file);
         long bytes =
                 all.stream().mapToLong(file -> BYTES_PER_PATH + file.length()).sum();
         Reservation.take(bytes);

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.commit.rebase.RebaseConsent;
+import io.waybill.tables.files.Locations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.util.JsonUtil;
+import org.apache.iceberg.util.LocationUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param snapshotsPerMilli how fast they came, since the start of its last {@link Window} or else of its history. It is 0
  *     for a short history
  * @param heldBySinks how many snapshots that window had to show for its sinks
+ * @param isOutside whether its location is in none of the warehouses
  * @param hasSeenMerge whether one of its properties is {@link RebaseConsent#WITHDRAWN}
  */
 public record TableCounts(
@@ -47,6 +50,7 @@ public record TableCounts(
         double limitShare,
         double snapshotsPerMilli,
         long heldBySinks,
+        boolean isOutside,
         boolean hasSeenMerge) {
 
     /** No number or flag is longer, and a node holds these for every table. */
@@ -55,10 +59,11 @@ public record TableCounts(
     /** A writer may put anything in a summary, and sums of smaller counts cannot overflow. */
     private static final long MAX_COUNT = 1L << 60;
 
-    public static TableCounts read(Rows rows, long tableId, Head head, List<String> wantedProperties) {
-        JsonNode properties = parse(
-                        requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack())))
-                .path("properties");
+    public static TableCounts read(
+            Rows rows, long tableId, Head head, List<String> wantedProperties, List<String> warehouses) {
+        JsonNode definition = definitionOf(rows, tableId);
+        JsonNode properties = definition.path("properties");
+
         Lineage lineage = new Lineage(tableId, new Overlay(rows, List.of()));
         Long mainId = lineage.headOf(SnapshotRef.MAIN_BRANCH);
         Lineage.Landed main = mainId == null ? null : lineage.landed(mainId);
@@ -86,6 +91,7 @@ public record TableCounts(
                 limitShare,
                 limitShare == 0 ? 0 : pace(rows, lineage, head),
                 oldestHeld == 0 ? 0 : Math.min(Sinks.MAX_STRETCH, head.snapshotsAdded() - oldestHeld + 1),
+                isOutside(definition, warehouses),
                 properties
                         .propertyStream()
                         .anyMatch(it -> RebaseConsent.isWithdrawal(
@@ -102,6 +108,21 @@ public record TableCounts(
         }
         long recent = Math.round(snapshotsPerMilli * window.ageMillis());
         return Math.min(snapshots, Longs.max(window.size(), recent, heldBySinks));
+    }
+
+    /** As {@link #isOutside()}, from the definition alone. */
+    public static boolean isOutside(Rows rows, long tableId, List<String> warehouses) {
+        return isOutside(definitionOf(rows, tableId), warehouses);
+    }
+
+    private static boolean isOutside(JsonNode definition, List<String> warehouses) {
+        String location = definition.path("location").asText();
+        return warehouses.stream()
+                .noneMatch(root -> Locations.isUnder(LocationUtil.stripTrailingSlash(root), location));
+    }
+
+    private static JsonNode definitionOf(Rows rows, long tableId) {
+        return parse(requireNonNull(rows.get(RowKind.DEFINITION.of(tableId).pack())));
     }
 
     private static double pace(Rows rows, Lineage table, Head head) {
