@@ -40,7 +40,7 @@ final class Replies {
                         mayRead);
                 Reply body = switch (request.operation()) {
                     case APPEND, APPEND_TRANSACTION ->
-                        reads.afterAppend(request, committed.describe(), decision.tables());
+                        reads.afterAppend(request, sent, committed.describe(), decision.tables());
                     case COMMIT_TRANSACTION -> Reply.noContent();
                     case CREATE_TABLE, REGISTER_TABLE -> reads.configure(table.get(), request, receipt);
                     default -> table.get();

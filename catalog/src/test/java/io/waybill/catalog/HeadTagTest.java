@@ -37,6 +37,7 @@ class HeadTagTest extends OnOneTable {
     @ParameterizedTest
     @CsvSource({"1.9.2, 2", "unspecified, 2", "0.14.1, 2", "1.10.0, 1"})
     void anOldExpiryThatMeetsAGapLeavesTheTag(String version, int refs) {
+        catalog.clientsMissShownProperties = true;
         table.manageSnapshots().createTag("kept", first).commit();
         retainASecond();
         sweepAfter(Duration.ofSeconds(2));
@@ -141,6 +142,7 @@ class HeadTagTest extends OnOneTable {
     /** An expiry in a transaction would remove an aged tag, and be left with one ref. */
     @Test
     void theTagNeverAges() {
+        catalog.clientsMissShownProperties = true;
         expire(OLD);
         retainASecond();
         table.updateProperties().set("history.expire.max-ref-age-ms", "1").commit();
@@ -333,7 +335,7 @@ class HeadTagTest extends OnOneTable {
     }
 
     private Table loadAsOld() {
-        TableMetadata loaded = TestCatalog.metadata(get(Operation.LOAD_TABLE, library(OLD)));
+        TableMetadata loaded = catalog.seenIn(get(Operation.LOAD_TABLE, library(OLD)));
         return new BaseTable(new Prepared(loaded, catalog.io), NAME.name());
     }
 

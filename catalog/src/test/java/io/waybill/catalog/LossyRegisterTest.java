@@ -127,6 +127,7 @@ class LossyRegisterTest extends OnOneTable {
 
     @Test
     void aLaterFileMayHaveExpiredTheTablesHead() {
+        catalog.clientsMissShownProperties = true;
         append(1);
         TestCatalog.metadata(register("later", currentFile()));
         Table later = catalog.table("later", "other");

@@ -90,6 +90,7 @@ class OrphanFilesTest {
 
     @Test
     void anOrphanGoesThoughAnExpiredListMayNotBeDeleted() {
+        catalog.clientsMissShownProperties = true;
         Table table = enrol();
         String orphan = catalog.touch();
         table.newAppend().appendFile(catalog.newFile(0)).commit();
@@ -119,6 +120,7 @@ class OrphanFilesTest {
 
     @Test
     void anOldFileWhoseSnapshotHasJustExpiredKeepsItsGrace() {
+        catalog.clientsMissShownProperties = true;
         Table table = enrol();
         DataFile erased = catalog.newFile(0);
         String orphan = catalog.touch();

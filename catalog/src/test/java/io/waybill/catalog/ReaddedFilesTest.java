@@ -208,6 +208,7 @@ class ReaddedFilesTest extends OnOneTable {
     @ParameterizedTest
     @EnumSource
     void norDoesItIfTheCatalogsExpiryHasOvertakenThatOne(Exit exit) {
+        catalog.clientsMissShownProperties = true;
         leaveBy(exit);
 
         assertItStaysOutDuring(overtakenExpiry(() -> {}));
@@ -243,6 +244,7 @@ class ReaddedFilesTest extends OnOneTable {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aHarmlessExpiryLandsThoughTheCatalogsOvertakesIt(boolean isTagged) {
+        catalog.clientsMissShownProperties = true;
         addAndDeleteBoth();
         if (isTagged) {
             table.manageSnapshots()
@@ -262,6 +264,7 @@ class ReaddedFilesTest extends OnOneTable {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void anExpiryThatTheCatalogsOvertakesKeepsIt(boolean removersListIsGone) {
+        catalog.clientsMissShownProperties = true;
         addAndDeleteBoth();
         String list = table.currentSnapshot().manifestListLocation();
         table.newFastAppend().appendFile(readded).commit();

@@ -3,6 +3,7 @@ package io.waybill.catalog;
 import static io.waybill.catalog.Lake.file;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
@@ -155,6 +156,7 @@ class SharedPuffinFilesTest extends OnOneTable {
 
     @Test
     void anExpiryThatTheCatalogsOvertakesSparesLiveVectors() {
+        catalog.clientsMissShownProperties = true;
         makeTheCatalogsExpiryDue();
 
         // The library's retry keeps the ids of its first try, and trips if they outnumber the snapshots that are left.
@@ -166,16 +168,35 @@ class SharedPuffinFilesTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Iceberg's expiry also cleans up after what goes between its commit and its next load",
-            withExceptions = AssertionError.class)
-    void anExpiryThatTheCatalogsFollowsAtOnceSparesLiveVectors() {
+    void anExpiryThatTheCatalogsWouldFollowAtOnceDoesNotBegin() {
         makeTheCatalogsExpiryDue();
         int allButOne = Iterables.size(table.snapshots()) - 1;
 
-        expiry(around(() -> {}, () -> catalog.owner.sweep(_ -> true)))
-                .retainLast(allButOne)
-                .commit();
+        assertThatThrownBy(() -> expiry(around(() -> {}, () -> catalog.owner.sweep(_ -> true)))
+                        .retainLast(allButOne)
+                        .commit())
+                .hasMessageContaining("GC is disabled");
+
+        assertVectorsExist();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Iceberg's expiry also cleans up after what goes between its commit and its next load",
+            withExceptions = AssertionError.class)
+    void anExpiryThatAnotherEnginesFollowsAtOnceSparesLiveVectors() {
+        replaceOneOfTwo();
+        append(2);
+        int allButOne = Iterables.size(table.snapshots()) - 1;
+
+        // The catalog holds back the snapshot that replaced a vector only from the Java library's expiries.
+        Runnable byPyIceberg = () -> commit(Prepared.of(
+                catalog.table(NAME.name(), "python"),
+                draft -> expiry(draft)
+                        .cleanupLevel(ExpireSnapshots.CleanupLevel.NONE)
+                        .commit()));
+
+        expiry(around(() -> {}, byPyIceberg)).retainLast(allButOne).commit();
 
         assertVectorsExist();
     }

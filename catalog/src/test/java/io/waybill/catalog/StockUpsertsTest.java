@@ -67,6 +67,7 @@ class StockUpsertsTest {
         catalog.advance(Duration.ofSeconds(30));
         catalog.owner.sweep(_ -> true);
         table.newAppend().commit();
+        table.updateProperties().remove("waybill.expire.enabled").commit();
 
         assertExpires();
     }

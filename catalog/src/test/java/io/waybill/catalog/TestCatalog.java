@@ -14,6 +14,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
 import io.waybill.protocol.Keys;
 import io.waybill.tables.state.MetadataFiles;
+import io.waybill.tables.state.ShownProperties;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -75,6 +76,12 @@ final class TestCatalog {
     volatile Consumer<String> beforeWrite = _ -> {};
     /** By file, the error for whoever opens it. Its length can still be asked for, as in an archive. */
     final Map<String, String> unopenable = new ConcurrentHashMap<>();
+
+    /**
+     * Keeps the shown properties from Iceberg's library, which then expires beside the catalog. So does a client that ignores
+     * {@code gc.enabled}, or that loaded its table before that was shown.
+     */
+    volatile boolean clientsMissShownProperties;
 
     final InMemoryFileIO io = new InMemoryFileIO() {
         @Override
@@ -280,6 +287,17 @@ final class TestCatalog {
     /** The table as Iceberg's library sees it. */
     Table table(String name, String client) {
         return new BaseTable(new TestOperations(this, name, client), name);
+    }
+
+    /** What Iceberg's library makes of a reply. */
+    TableMetadata seenIn(Reply reply) {
+        TableMetadata shown = metadata(reply);
+        if (!clientsMissShownProperties) {
+            return shown;
+        }
+        ObjectNode json = (ObjectNode) json(reply).get("metadata");
+        json.set("properties", JsonUtil.mapper().valueToTree(ShownProperties.ownOf(shown)));
+        return TableMetadataParser.fromJson(shown.metadataFileLocation(), json);
     }
 
     TableMetadata load(String name) {

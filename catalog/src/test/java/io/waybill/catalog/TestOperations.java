@@ -42,7 +42,7 @@ final class TestOperations extends Operations {
 
     @Override
     public TableMetadata refresh() {
-        TableMetadata loaded = TestCatalog.metadata(send(Operation.LOAD_TABLE, ""));
+        TableMetadata loaded = catalog.seenIn(send(Operation.LOAD_TABLE, ""));
         if (current == null || !loaded.metadataFileLocation().equals(current.metadataFileLocation())) {
             current = loaded;
         }
@@ -53,7 +53,7 @@ final class TestOperations extends Operations {
     public void commit(TableMetadata base, TableMetadata metadata) {
         Reply reply = send(Operation.COMMIT_TABLE, requestFor(name, base, metadata));
         current = switch (reply.status()) {
-            case 200 -> TestCatalog.metadata(reply);
+            case 200 -> catalog.seenIn(reply);
             case 409 -> throw new CommitFailedException("%s", TestCatalog.text(reply));
             default -> throw new RESTException("%s", TestCatalog.text(reply));
         };

@@ -51,6 +51,7 @@ class UntrackedFilesTest extends OnOneTable {
 
     @Test
     void aFileIsCollectedThoughAnEngineHasDeletedItsManifests() {
+        catalog.clientsMissShownProperties = true;
         manage();
         table.newDelete().deleteFile(rows).commit();
         table.newAppend().commit();
@@ -67,6 +68,7 @@ class UntrackedFilesTest extends OnOneTable {
 
     @Test
     void aFileThatAnEnginesExpiryHandsOverStaysForATag() {
+        catalog.clientsMissShownProperties = true;
         manage();
         table.manageSnapshots().createTag("keep", first.snapshotId()).commit();
         table.newDelete().deleteFile(rows).commit();
@@ -80,6 +82,7 @@ class UntrackedFilesTest extends OnOneTable {
 
     @Test
     void aFileWhoseSnapshotsExpiredBeforeTheTableWasManagedStays() {
+        catalog.clientsMissShownProperties = true;
         table.newDelete().deleteFile(rows).commit();
         expireWithoutCleanUp();
         manage();
@@ -93,6 +96,7 @@ class UntrackedFilesTest extends OnOneTable {
 
     @Test
     void aNewFileUnderACollectedNameStays() {
+        catalog.clientsMissShownProperties = true;
         manage();
         table.newDelete().deleteFile(rows).commit();
         expireWithoutCleanUp();

@@ -82,6 +82,11 @@ final class Version {
         return metadata.properties().containsKey("waybill.history.partial");
     }
 
+    /** Whether it has a window, or properties that the table lacks and that this client may not be meant to see. */
+    static boolean isForStockClients(TableMetadata metadata) {
+        return isWindow(metadata) || metadata.properties().containsKey("waybill.shown");
+    }
+
     /** A version that came by the standard protocol. It has no token, so the next load is a full one. */
     static Version of(TableMetadata metadata) {
         Version version = new Version(null, metadata.metadataFileLocation(), NONE.head, Schemas.NONE, History.EMPTY, 0);

@@ -294,7 +294,7 @@ public final class WaybillCatalog extends RESTCatalog {
         TableMetadata created = ((HasTableOperations) stock).operations().current();
         WaybillTable table = wiring.table(stock.name(), name, Version.of(created));
         table.heed(Wiring.forbidsDeletion(stock.io()));
-        if (Version.isWindow(created)) {
+        if (Version.isForStockClients(created)) {
             table.loadBeforeUse();
         }
         return table;

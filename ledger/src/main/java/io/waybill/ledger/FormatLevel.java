@@ -46,6 +46,11 @@ public enum FormatLevel {
         return ordinal() + 1;
     }
 
+    /** A node of 0.5.0 would refuse to page history by a token that also tells which properties its holder was shown. */
+    public boolean tokensTellShownProperties() {
+        return isAtLeast(V4);
+    }
+
     public boolean isAtLeast(FormatLevel other) {
         return compareTo(other) >= 0;
     }

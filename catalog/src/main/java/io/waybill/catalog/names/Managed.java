@@ -87,6 +87,12 @@ public record Managed(Rows rows, Inherited inherited) {
         return retentionBy(property -> inherited.get(table, property));
     }
 
+    /** Whether the catalog expires a table's snapshots, or will once its retention no longer waits. */
+    public boolean expires(Definition table) {
+        String enabled = inherited.get(table, Retention.ENABLED);
+        return Boolean.parseBoolean(enabled != null ? enabled : inherited.get(table, PROPERTY));
+    }
+
     /** Whether a table asks for a retention itself, which a pause from above or the cluster's format may only put off. */
     public static boolean asksForRetention(Definition table) {
         Map<String, String> own = table.metadata().properties();

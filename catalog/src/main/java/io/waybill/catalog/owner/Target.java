@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.events.Event;
 import io.waybill.catalog.keys.Transaction;
+import io.waybill.catalog.names.Copies;
 import io.waybill.catalog.names.Creator;
 import io.waybill.catalog.names.Dropped;
 import io.waybill.catalog.names.Footprints;
@@ -325,6 +326,7 @@ final class Target {
         if (creates()) {
             Footprints.beginIfEmpty(transaction);
             Dropped.recordArrival(transaction, table.definition().metadata().uuid());
+            Copies.record(transaction, table.definition().metadata().uuid(), table.id(), namedId);
             transaction.put(Names.key(name), Names.tableRow(table.id()));
             Creator.ofTable(table.id()).record(transaction, caller);
             transaction.put(Uuids.key(table.definition().metadata().uuid(), table.id()), Uuids.row(table.id()));

@@ -2,14 +2,15 @@ package io.waybill.catalog.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
+import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
 import io.waybill.catalog.Waits;
@@ -44,6 +45,7 @@ import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.MetadataJson;
 import io.waybill.tables.state.Overlay;
+import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.Superseded;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.Uncollected;
@@ -57,7 +59,9 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.catalog.TableIdentifierParser;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +85,7 @@ public final class TableReads {
     private final Warehouse warehouse;
     private final TableChecks checks;
     private final Tokens tokens;
+    private final Shown shown;
 
     public TableReads(Ledger ledger, Pipeline pipeline, Turns turns, Warehouse warehouse, TableChecks checks) {
         this.ledger = ledger;
@@ -89,6 +94,7 @@ public final class TableReads {
         this.warehouse = warehouse;
         this.checks = checks;
         this.tokens = new Tokens(ledger);
+        this.shown = new Shown(ledger);
     }
 
     public Reply exists(Request request) {
@@ -104,13 +110,18 @@ public final class TableReads {
         }
         boolean refsOnly = mode.equals("refs");
         return fromNewest(request, true, table -> {
-            boolean managed = isManaged(request.table(), table);
-            String tag = tagOf(table, refsOnly, managed);
+            Inherited inherited = Inherited.once(ledger.rows(), request.namespace());
+            boolean managed = isManaged(table, inherited);
+            ShownProperties properties = shown.toStock(table, inherited);
+            String tag = tagOf(table, refsOnly, managed, properties);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
             }
-            Reply reply =
-                    show(shownTo(request, table), refsOnly, configField(managed && !request.flag(DEFINITION)), tag);
+            Reply reply = show(
+                    shownTo(request, table, properties),
+                    refsOnly,
+                    configField(managed && !request.flag(DEFINITION)),
+                    tag);
             return request.flag(DEFINITION)
                     ? reply.with(DEFINITION, definitionOf(ledger.rows(), table.id(), table.head(), managed))
                     : reply;
@@ -118,8 +129,8 @@ public final class TableReads {
     }
 
     /** No library that needs the {@link HeadTag} sends ETags, so those need not tell the two apart. */
-    private TableState shownTo(Request request, TableState table) {
-        return request.sender().cleansUpByRefs() ? HeadTag.shownIn(table) : table;
+    private TableState shownTo(Request request, TableState table, ShownProperties properties) {
+        return (request.sender().cleansUpByRefs() ? HeadTag.shownIn(table) : table).showing(properties);
     }
 
     /** Tells one definition of one table from all others. An append changes it only by a file in a new directory. */
@@ -147,8 +158,8 @@ public final class TableReads {
                 created.gzipped());
     }
 
-    private boolean isManaged(TableIdentifier name, TableState table) {
-        return Managed.in(name.namespace(), ledger.rows()).collects(table.definition());
+    private boolean isManaged(TableState table, Inherited inherited) {
+        return new Managed(ledger.rows(), inherited).collects(table.definition());
     }
 
     private static String configField(boolean managed) {
@@ -170,16 +181,20 @@ public final class TableReads {
     Function<TableState, Reply> describer(Request request, TableIdentifier name) {
         int maxSnapshots = positive(request, "max-snapshots");
         Long from = snapshotId(request, "from-snapshot");
-        return table -> {
-            long held = tokens.versionIn(request.parameters().get("since"), table.id());
-            String fields = "\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
-                    + configField(isManaged(name, table))
+        String since = request.parameters().get("since");
+        return stored -> {
+            Inherited inherited = Inherited.once(ledger.rows(), name.namespace());
+            ShownProperties properties = shown.toOwnClients(stored, inherited);
+            TableState table = stored.showing(properties);
+            long held = tokens.versionIn(since, table.id());
+            boolean lacksDefinition = tokens.lacksDefinition(since, table, properties);
+            String fields = "\"token\":\"" + tokens.of(table.id(), table.head(), properties) + "\"," + sizesField(table)
+                    + configField(isManaged(table, inherited))
                     + fileFields(table, windows(name).of(table.definition()));
             boolean defersSchemas =
                     maxSnapshots < Integer.MAX_VALUE && table.definition().hasManySchemas();
-            if (table.head().extendsVersion(held)
-                    && !(defersSchemas && table.head().definedAt() > held)) {
-                return reply(fields + "\"full\":false,", MetadataJson.since(table, held));
+            if (table.head().extendsVersion(held) && !(defersSchemas && lacksDefinition)) {
+                return reply(fields + "\"full\":false,", MetadataJson.since(table, held, lacksDefinition));
             }
             fields += "\"full\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",";
             return defersSchemas
@@ -229,7 +244,7 @@ public final class TableReads {
      * An append's receipt. For a sender that says which versions it holds, it adds those that the append made, as
      * {@link #changes} gives one without its history. Whoever may write a table may read it.
      */
-    public Reply afterAppend(Request request, ObjectNode receipt, List<TableState> made) {
+    public Reply afterAppend(Request request, @Nullable JsonNode body, ObjectNode receipt, List<TableState> made) {
         String held = request.parameters().get("held");
         List<String> sent = held == null ? List.of() : List.of(held.split(",", -1));
         if (made.isEmpty()
@@ -239,11 +254,9 @@ public final class TableReads {
         }
         ArrayNode versions = receipt.objectNode().arrayNode();
         try {
-            Streams.forEachPair(
-                    made.stream(),
-                    sent.stream(),
-                    (table, token) ->
-                            versions.addRawValue(new RawValue(briefly(table, tokens.versionIn(token, table.id())))));
+            for (int i = 0; i < made.size(); i++) {
+                versions.addRawValue(new RawValue(briefly(made.get(i), namespaceOf(request, body, i), sent.get(i))));
+            }
         } catch (Superseded | NoRoom _) {
             // The append has landed, and its sender can load instead.
             return Reply.json(receipt);
@@ -251,11 +264,22 @@ public final class TableReads {
         return Reply.json(receipt.set("versions", versions));
     }
 
-    private String briefly(TableState table, long held) {
-        return "{\"token\":\"" + tokens.of(table.id(), table.head()) + "\"," + sizesField(table)
+    private static Namespace namespaceOf(Request append, @Nullable JsonNode body, int index) {
+        return append.operation() == Operation.APPEND || body == null
+                ? append.namespace()
+                : TableIdentifierParser.fromJson(
+                                body.path("table-changes").path(index).path("identifier"))
+                        .namespace();
+    }
+
+    private String briefly(TableState table, Namespace namespace, String held) {
+        ShownProperties properties = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
+        List<Segment> head =
+                MetadataJson.head(table.showing(properties), tokens.lacksDefinition(held, table, properties));
+        return "{\"token\":\"" + tokens.of(table.id(), table.head(), properties) + "\"," + sizesField(table)
                 + fileFields(table, null)
                 + "\"full\":true,\"deferred\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",\"metadata\":"
-                + new String(Segment.join(MetadataJson.headSince(table, held)).bytes(), UTF_8) + "}";
+                + new String(Segment.join(head).bytes(), UTF_8) + "}";
     }
 
     /**
@@ -280,7 +304,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted("The commit landed in a table that has since been dropped", receipt);
         }
         if (table.head().version() == receipt.version() && table.head().file() != null) {
-            return show(shownTo(request, table));
+            return show(request, table);
         }
         for (String location : Sets.newLinkedHashSet(
                 Iterables.concat(MetadataFiles.candidates(ledger.rows(), table.definition(), receipt), named))) {
@@ -289,7 +313,7 @@ public final class TableReads {
             byte[] file = warehouse.contains(location) ? warehouse.readIfPresent(location) : null;
             Waits.requireCaller();
             if (file != null && !namesMissingLists(file, table)) {
-                return showFile(location, file);
+                return showFile(location, file, shownAfter(request, table));
             }
         }
         // Asked again afterwards, since a rename may come while the file is written.
@@ -298,7 +322,7 @@ public final class TableReads {
             throw Refusal.alreadyCommitted(
                     "Its own version has no file, and the caller may not read a later one", receipt);
         }
-        return show(shownTo(request, later));
+        return show(request, later);
     }
 
     private boolean namesMissingLists(byte[] file, TableState now) {
@@ -310,8 +334,12 @@ public final class TableReads {
     }
 
     /** A compressed file is passed on as it is, since its text is several times its size. */
-    private static Reply showFile(String location, byte[] file) {
+    private static Reply showFile(String location, byte[] file, ShownProperties properties) {
         String field = "\"metadata-location\":" + MetadataJson.quote(location) + ",";
+        if (!properties.isEmpty()) {
+            List<byte[]> text = properties.addTo(MetadataFiles.text(location, file));
+            return reply(field, text.stream().map(Segment::compressed).toList());
+        }
         Segment compressed = Segment.ofGzip(file);
         if (compressed != null) {
             return reply(field, List.of(compressed));
@@ -352,8 +380,16 @@ public final class TableReads {
         return tableId;
     }
 
-    private static Reply show(TableState table) {
-        return show(table, false, "", tagOf(table, false, false));
+    private Reply show(Request commit, TableState table) {
+        ShownProperties properties = shownAfter(commit, table);
+        return show(shownTo(commit, table, properties), false, "", tagOf(table, false, false, properties));
+    }
+
+    /** A table that has left is no longer the catalog's to steer. */
+    private ShownProperties shownAfter(Request commit, TableState table) {
+        return commit.operation() == Operation.UNREGISTER_TABLE
+                ? ShownProperties.NONE
+                : shown.toStock(table, Inherited.once(ledger.rows(), commit.namespace()));
     }
 
     private static Reply show(TableState table, boolean refsOnly, String fields, String tag) {
@@ -417,8 +453,8 @@ public final class TableReads {
     }
 
     /** A namespace can make a table managed without a new version, and a 304 would keep the client's old settings. */
-    private static String tagOf(TableState table, boolean refsOnly, boolean managed) {
+    private static String tagOf(TableState table, boolean refsOnly, boolean managed, ShownProperties properties) {
         return "\"" + table.id() + "-" + table.head().version() + "-"
-                + table.head().stamp() + (managed ? "-managed" : "") + (refsOnly ? "-refs\"" : "\"");
+                + table.head().stamp() + (managed ? "-managed" : "") + properties.tag() + (refsOnly ? "-refs\"" : "\"");
     }
 }

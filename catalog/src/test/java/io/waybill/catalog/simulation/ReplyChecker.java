@@ -8,15 +8,20 @@ import static io.waybill.catalog.simulation.Promise.SAME_OUTCOME;
 import static io.waybill.catalog.simulation.Promise.SAVED;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.Operation;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.simulation.Attempt.Answer;
 import io.waybill.catalog.simulation.Truth.State;
 import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
+import io.waybill.tables.state.ShownProperties;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.util.JsonUtil;
 
 /** Checks each reply against the truth as it leaves its node, whether or not a client ever gets it. */
 final class ReplyChecker {
@@ -222,8 +227,20 @@ final class ReplyChecker {
             JsonNode file =
                     Json.of(world.lake.read(body.get("metadata-location").asText()), true);
             FRESH_READS.check(
-                    file.equals(body.get("metadata")), "%s differs from its reply", body.get("metadata-location"));
+                    file.equals(asStored(body.get("metadata"))),
+                    "%s differs from its reply",
+                    body.get("metadata-location"));
         }
+    }
+
+    /** Only a window's files have the properties that replies are shown with. */
+    private static JsonNode asStored(JsonNode metadata) {
+        if (!metadata.path("properties").has(ShownProperties.MARKER)) {
+            return metadata;
+        }
+        Map<String, String> own = ShownProperties.ownOf(TableMetadataParser.fromJson(metadata));
+        return metadata.<ObjectNode>deepCopy()
+                .set("properties", JsonUtil.mapper().valueToTree(own));
     }
 
     static boolean isFinal(Reply reply) {

@@ -3,7 +3,7 @@ package io.waybill.catalog.simulation;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.protocol.Placeholders;
-import io.waybill.tables.state.WindowProperties;
+import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +13,7 @@ import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.util.JsonUtil;
 
 /**
  * A table at one moment, as a reply or the ledger showed it and as Iceberg's parser understands that.
@@ -40,7 +41,7 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
     /** A window's placeholder is no part of the table, so the simulated clients pass it by. */
     static Version of(String name, long id, JsonNode shown, String file) {
         JsonNode json = shown;
-        if (WindowProperties.areIn(shown)) {
+        if (ShownProperties.areIn(shown)) {
             json = shown.deepCopy();
             Placeholders.removeFrom(json);
         }
@@ -76,11 +77,11 @@ record Version(String name, long id, JsonNode json, TableMetadata metadata) {
 
     /** Whether a reply shows this version: whole, or as its window allows. */
     boolean isShownAs(Version shown) {
-        if (!WindowProperties.areIn(shown.json)) {
-            return json.equals(shown.json);
-        }
         ObjectNode rest = shown.json.deepCopy();
-        rest.withObjectProperty("properties").remove(List.of("waybill.history.partial", "gc.enabled"));
+        rest.set("properties", JsonUtil.mapper().valueToTree(ShownProperties.ownOf(shown.metadata)));
+        if (!shown.metadata.properties().containsKey(ShownProperties.PARTIAL)) {
+            return json.equals(rest);
+        }
         rest.set("snapshots", json.get("snapshots"));
         rest.set("snapshot-log", json.get("snapshot-log"));
         List<JsonNode> all = list("snapshots");

@@ -3,7 +3,7 @@ package io.waybill.cli.admin;
 import com.google.common.base.Joiner;
 import com.google.common.base.Suppliers;
 import io.waybill.cli.Failure;
-import io.waybill.tables.state.WindowProperties;
+import io.waybill.tables.state.ShownProperties;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,7 +33,7 @@ final class InheritedRetention {
     /** Fails a table that would lose any. Setting them in the target is the operator's choice, since other tables inherit too. */
     void requireKeptBy(InheritedRetention target, Namespace namespace, TableMetadata table) {
         Map<String, String> lost = new TreeMap<>(in(namespace));
-        lost.keySet().removeIf(property -> WindowProperties.isOwn(table, property));
+        lost.keySet().removeAll(ShownProperties.ownOf(table).keySet());
         lost.entrySet()
                 .removeIf(it ->
                         it.getValue().equalsIgnoreCase(target.in(namespace).get(it.getKey())));

@@ -190,7 +190,13 @@ class KeylessEnginesTest {
             spark.run("INSERT INTO " + table + " VALUES (1)");
             String erased = spark.value("SELECT file_path FROM " + table + ".files");
             spark.run("DELETE FROM " + table);
-            spark.run("CALL system.expire_snapshots('" + table + "', TIMESTAMP '2100-01-01')");
+            String expiry = "CALL system.expire_snapshots('" + table + "', TIMESTAMP '2100-01-01')";
+            if (client == Client.STOCK) {
+                assertThatThrownBy(() -> spark.run(expiry)).hasMessageContaining("GC is disabled");
+                leaveExpiryToEngines(table);
+                spark.run("INSERT INTO " + table + " VALUES (2)");
+            }
+            spark.run(expiry);
 
             assertThat(spark.value("SELECT count(*) FROM " + table + ".snapshots"))
                     .isEqualTo("1");
@@ -208,6 +214,12 @@ class KeylessEnginesTest {
         try (Engine spark = Engine.spark(site.site(), client, settings)) {
             spark.run("CREATE TABLE " + table + " AS SELECT 1 AS id");
             String file = spark.value("SELECT file_path FROM " + table + ".files");
+            if (!sends) {
+                assertThatThrownBy(() -> spark.run("DROP TABLE " + table + " PURGE"))
+                        .hasMessageContaining("GC is disabled");
+                leaveExpiryToEngines(table);
+                spark.run("INSERT INTO " + table + " VALUES (2)");
+            }
 
             spark.run("DROP TABLE " + table + " PURGE");
 
@@ -231,7 +243,10 @@ class KeylessEnginesTest {
             trino.run("INSERT INTO waybill.managed.t VALUES (2), (4)");
             trino.run("DELETE FROM waybill.managed.t WHERE id < 3");
             trino.run("ALTER TABLE waybill.managed.t EXECUTE optimize");
-            trino.run("ALTER TABLE waybill.managed.t EXECUTE expire_snapshots(retention_threshold => '0s')");
+            String expiry = "ALTER TABLE waybill.managed.t EXECUTE expire_snapshots(retention_threshold => '0s')";
+            assertThatThrownBy(() -> trino.run(expiry)).hasMessageContaining("GC is disabled");
+            leaveExpiryToEngines("managed.t");
+            trino.run(expiry);
 
             assertThat(trino.value("SELECT sum(id) FROM waybill.managed.t")).isEqualTo("4");
             assertExists(erased);
@@ -247,6 +262,13 @@ class KeylessEnginesTest {
                     .hasMessageFindingMatch("(?i)access.denied");
             assertThat(python.value("print(table.scan().to_arrow().num_rows)")).isEqualTo("3");
         }
+    }
+
+    private static void leaveExpiryToEngines(String table) {
+        site.admin()
+                .post(
+                        "/v1/namespaces/" + table.substring(0, table.indexOf('.')) + "/properties",
+                        Map.of("updates", Map.of("waybill.expire.enabled", "false")));
     }
 
     /** Returns the credential of a team that has the table's namespace. */

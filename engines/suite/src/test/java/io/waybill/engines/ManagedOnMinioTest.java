@@ -46,6 +46,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** On a store that checks keys, only the catalog deletes a managed table's files, so no bug of a client's can. */
 class ManagedOnMinioTest {
+    /** Where the catalog expires a table, the library begins no expiry at all. */
+    private static final Map<String, String> LEFT_TO_ENGINES = Map.of("waybill.expire.enabled", "false");
+
     private static KeylessSite site;
     private static String credential;
     private static final RESTCatalog stock = new RESTCatalog();
@@ -125,13 +128,13 @@ class ManagedOnMinioTest {
     @ParameterizedTest
     @EnumSource
     void aClientsBugDeletesNothingInAManagedTable(Bug bug) {
-        assertThat(exists(bug.apply(create("told_" + bug, Map.of())))).isTrue();
+        assertThat(exists(bug.apply(create("told_" + bug, LEFT_TO_ENGINES)))).isTrue();
     }
 
     @ParameterizedTest
     @EnumSource
     void theBugOfAClientThatIgnoresTheSettingDeletesNothingWithVendedKeys(Bug bug) {
-        BaseTable told = (BaseTable) create("deaf_" + bug, Map.of());
+        BaseTable told = (BaseTable) create("deaf_" + bug, LEFT_TO_ENGINES);
         try (S3FileIO deaf = ignoringTheSetting(told)) {
             TableOperations operations = Reflection.newProxy(TableOperations.class, (proxy, method, arguments) -> {
                 try {

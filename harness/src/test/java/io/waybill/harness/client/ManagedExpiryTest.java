@@ -1,6 +1,7 @@
 package io.waybill.harness.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.catalog.Lake;
 import io.waybill.cli.Await;
@@ -29,7 +30,11 @@ class ManagedExpiryTest extends OnACluster {
     @ValueSource(strings = {"stock", "loaded", "loaded with others", "created"})
     void anExpiryDeletesNothing(String how) {
         Table table = switch (how) {
-            case "stock" -> stock.loadTable(name);
+            case "stock" -> {
+                assertThatThrownBy(stock.loadTable(name)::expireSnapshots).hasMessageContaining("GC is disabled");
+                stock.setProperties(name.namespace(), Collections.singletonMap("waybill.expire.enabled", "false"));
+                yield stock.loadTable(name);
+            }
             case "loaded" -> client().loadTable(name);
             case "created" -> client().createTable(TableIdentifier.of(name.namespace(), "other"), observed.schema());
             default -> client().loadTables(List.of(name)).tables().get(0);

@@ -15,6 +15,7 @@ import io.waybill.client.transport.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.stream.LongStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.HasTableOperations;
@@ -63,12 +64,15 @@ class PagedHistoryTest extends OnACluster {
             log.addObject().put("timestamp-ms", at).put("snapshot-id", id);
         }
         ((ObjectNode) snapshots.get(0)).remove("parent-snapshot-id");
+        // Under the same UUID it would be a copy, which no client may expire.
+        json.put("table-uuid", UUID.randomUUID().toString());
         json.put("current-snapshot-id", OLD).put("last-sequence-number", OLD);
         json.withObject("/refs/main").put("snapshot-id", OLD);
         json.withObject("/properties").put("waybill.history.window", "5");
         String file = observed.location() + "/metadata/old.metadata.json";
         TableMetadataParser.write(
                 TableMetadataParser.fromJson(json.toString()), observed.io().newOutputFile(file));
+        stock.dropTable(name, false);
         name = TableIdentifier.of(name.namespace(), "old");
         observed = stock.registerTable(name, file);
         // A new cluster takes a moment to agree on its format.

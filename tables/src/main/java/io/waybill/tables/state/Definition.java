@@ -7,7 +7,6 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.Rows;
@@ -28,7 +27,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.PartitionSpecParser;
@@ -70,7 +68,7 @@ public final class Definition {
     private final TableMetadata metadata;
     private final List<Segment> fields = new ArrayList<>();
     private final List<Segment> briefFields;
-    private final Supplier<List<Segment>> windowFields = Suppliers.memoize(this::renderWindowFields);
+    private final Map<String, Definition> showing = new ConcurrentHashMap<>(2);
     private final long weight;
     private final String metadataDirectory;
     private final Territory territory;
@@ -97,6 +95,23 @@ public final class Definition {
         this.weight = 4096
                 + 8L * (settings.length() + schemaJson.length())
                 + fields.stream().mapToLong(segment -> 64 + segment.size()).sum();
+    }
+
+    private Definition(Definition stored, ShownProperties shown) {
+        Reservation.takeToParse(stored.settings);
+        String json = JsonUtil.parse("{" + stored.settings + "}", node -> shown.addTo((ObjectNode) node))
+                .toString();
+        this.settings = json.substring(1, json.length() - 1);
+        this.schemas = stored.schemas;
+        this.schemaJson = stored.schemaJson;
+        this.metadata = stored.metadata;
+        this.territory = stored.territory;
+        this.metadataDirectory = stored.metadataDirectory;
+        this.weight = stored.weight;
+        fields.addAll(stored.fields);
+        fields.set(0, Segment.compressed(settings.getBytes(UTF_8)));
+        this.briefFields = new ArrayList<>(stored.briefFields);
+        briefFields.set(0, fields.getFirst());
     }
 
     /** Which table a definition is of, and where it puts files. */
@@ -171,8 +186,7 @@ public final class Definition {
                             .formatted(MAX_SCHEMAS_BYTES >> 20));
         }
         ObjectNode settings = (ObjectNode) JsonUtil.parse(TableMetadataParser.toJson(metadata), node -> node);
-        WindowProperties.removeFrom(
-                settings, before == null ? null : before.metadata.properties().get(TableProperties.GC_ENABLED));
+        ShownProperties.removeFrom(settings, before == null ? Map.of() : before.metadata.properties());
         byte[] json = settings.remove(OTHER_FIELDS).toString().getBytes(UTF_8);
         boolean isRegistered = metadata.metadataFileLocation() != null;
         byte[] row = isRegistered ? json : CheckedProperties.marked(json);
@@ -272,9 +286,10 @@ public final class Definition {
         return briefFields;
     }
 
-    /** The {@link #fields()} with the {@link WindowProperties}. */
-    List<Segment> windowFields() {
-        return windowFields.get();
+    /** The same, whose {@link #fields()} have some properties that its {@link #metadata()} lacks. */
+    Definition showing(ShownProperties shown) {
+        Definition known = showing.get(shown.tag());
+        return known != null ? known : showing.computeIfAbsent(shown.tag(), _ -> new Definition(this, shown));
     }
 
     public boolean hasManySchemas() {
@@ -287,15 +302,6 @@ public final class Definition {
 
     long weight() {
         return weight;
-    }
-
-    private List<Segment> renderWindowFields() {
-        Reservation.takeToParse(settings);
-        String json = JsonUtil.parse("{" + settings + "}", node -> WindowProperties.addTo((ObjectNode) node))
-                .toString();
-        List<Segment> all = new ArrayList<>(fields);
-        all.set(0, Segment.compressed(json.substring(1, json.length() - 1).getBytes(UTF_8)));
-        return all;
     }
 
     private TableMetadata parse(String schemaList) {

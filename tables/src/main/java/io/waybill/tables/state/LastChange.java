@@ -73,7 +73,7 @@ public record LastChange(
 
     private static long contentOf(TableMetadata definition, Map<String, SnapshotRef> refs, long lastSequenceNumber) {
         ObjectNode json = JsonUtil.mapper().valueToTree(Map.of("properties", definition.properties()));
-        WindowProperties.removeFrom(json, null);
+        ShownProperties.removeFrom(json, Map.of());
         Map<String, JsonNode> properties = new TreeMap<>();
         json.path("properties").forEachEntry(properties::put);
         properties.keySet().removeIf(name -> name.startsWith("write.") && name.endsWith(".path"));

@@ -80,6 +80,6 @@ final class LogGaps {
                 .put("type", "branch");
         table.putArray("snapshots").addAll(Placeholders.of(List.of(), definition, file));
         table.putArray("snapshot-log").addObject().put("timestamp-ms", 0).put("snapshot-id", Placeholders.MARKER);
-        return WindowProperties.addTo(table).toString().getBytes(UTF_8);
+        return ShownProperties.WINDOW.addTo(table).toString().getBytes(UTF_8);
     }
 }

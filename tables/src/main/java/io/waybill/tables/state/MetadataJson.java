@@ -58,12 +58,9 @@ public final class MetadataJson {
                         : HistoryList.EMPTY);
     }
 
-    /** With no lists, and with the brief definition only if it has changed since a version. */
-    public static List<Segment> headSince(TableState table, long version) {
-        return render(
-                table,
-                table.head().definedAt() > version ? table.definition().briefFields() : List.of(),
-                _ -> HistoryList.EMPTY);
+    /** With no lists, and perhaps with the brief definition. */
+    public static List<Segment> head(TableState table, boolean withDefinition) {
+        return render(table, withDefinition ? table.definition().briefFields() : List.of(), _ -> HistoryList.EMPTY);
     }
 
     /** With what is left of the lists that an earlier version had. */
@@ -89,11 +86,11 @@ public final class MetadataJson {
     }
 
     /** What was added after a version that this one {@linkplain Head#extendsVersion extends}. */
-    public static List<Segment> since(TableState table, long version) {
+    public static List<Segment> since(TableState table, long version, boolean withDefinition) {
         long first = Entry.firstOrdinalOf(version + 1);
         return render(
                 table,
-                table.head().definedAt() > version ? table.definition().fields() : List.of(),
+                withDefinition ? table.definition().fields() : List.of(),
                 kind -> table.list(kind).from(first, table.head().version()));
     }
 
@@ -123,7 +120,7 @@ public final class MetadataJson {
                 ? render(table, lists)
                 : render(
                         table,
-                        table.definition().windowFields(),
+                        table.definition().showing(ShownProperties.WINDOW).fields(),
                         lists,
                         PlaceholderSnapshot.isShownIn(table) ? PlaceholderSnapshot.json(table, parents) : null);
     }

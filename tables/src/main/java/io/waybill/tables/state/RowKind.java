@@ -16,6 +16,8 @@ public enum RowKind {
     PAST_DIRECTORIES('o'),
     /** By version: the metadata file that a registered table came with, for replays. A note with no name: its {@link Originals}. */
     ADOPTED('b'),
+    /** That another live table had its UUID when it was registered. */
+    COPY('B'),
     /** By slot: recent metadata files that left the log at a gap, for a purge. */
     UNLOGGED('u'),
     /** By ring and slot: who altered the table, and how. By ring alone: how many have been. See {@link Authorship}. */

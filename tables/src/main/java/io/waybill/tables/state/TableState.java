@@ -66,6 +66,11 @@ public record TableState(
         return then.isSameVersion(head) ? this : new Reading(ledger, rows, id, then, this, () -> {}).table();
     }
 
+    /** Only to be rendered in a reply. */
+    public TableState showing(ShownProperties shown) {
+        return shown.isEmpty() ? this : new TableState(id, head, definition.showing(shown), refs, lists, excerpt);
+    }
+
     /** Brings all of its history into memory, or throws {@link Superseded}. Refuses if no metadata file can hold it. */
     public void readHistory() {
         if (!FileLimit.fits(definition, this::list)) {

@@ -32,8 +32,8 @@ import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.RunHandover;
+import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.SnapshotInfo;
-import io.waybill.tables.state.WindowProperties;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -119,7 +119,7 @@ public final class Import implements Change {
             }
             Placeholders.removeFrom(node);
             boolean repaired =
-                    (node instanceof ObjectNode object && repair(object)) || isPartial || WindowProperties.areIn(node);
+                    (node instanceof ObjectNode object && repair(object)) || isPartial || ShownProperties.areIn(node);
             return new Import(
                     TableMetadataParser.fromJson(location, node), repaired, acceptsLoss, warehouse, locks, isOutOfTime);
         }));

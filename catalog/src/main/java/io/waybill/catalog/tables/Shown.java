@@ -1,0 +1,47 @@
+package io.waybill.catalog.tables;
+
+import io.waybill.catalog.names.Copies;
+import io.waybill.catalog.names.Inherited;
+import io.waybill.catalog.names.Managed;
+import io.waybill.ledger.FormatLevel;
+import io.waybill.ledger.Ledger;
+import io.waybill.tables.state.ShownProperties;
+import io.waybill.tables.state.TableState;
+
+/**
+ * Decides which {@link ShownProperties} a table has now. Every reply that describes a table asks here, and its ETag or token
+ * follows the answer. So a rule may go by inherited settings and by other tables, but must be cheap enough for a load.
+ */
+final class Shown {
+    private final Ledger ledger;
+    private final Copies copies;
+
+    Shown(Ledger ledger) {
+        this.ledger = ledger;
+        this.copies = new Copies(ledger);
+    }
+
+    /** For every client. None knows which of a copy's files its original needs. */
+    private ShownProperties toAll(TableState table, Inherited inherited) {
+        return copies.sharesFilesWithOriginal(table) ? ShownProperties.NO_GC : ShownProperties.NONE;
+    }
+
+    /** For the endpoints that only Waybill's clients use. */
+    ShownProperties toOwnClients(TableState table, Inherited inherited) {
+        ShownProperties toAll = toAll(table, inherited);
+        return toAll.isEmpty() || FormatLevel.inForce(ledger.rows()).tokensTellShownProperties()
+                ? toAll
+                : ShownProperties.NONE;
+    }
+
+    /**
+     * For the standard protocol. Iceberg's library cleans up after every snapshot that has gone between two of its loads,
+     * those that the catalog expired included, and takes live files in doing so. Waybill's clients spare those.
+     */
+    ShownProperties toStock(TableState table, Inherited inherited) {
+        ShownProperties toAll = toAll(table, inherited);
+        return new Managed(ledger.rows(), inherited).expires(table.definition())
+                ? toAll.and(ShownProperties.NO_GC)
+                : toAll;
+    }
+}
