@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
 import io.waybill.protocol.Headers;
-import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -341,11 +339,7 @@ class JanitorTest {
 
     @Test
     void aRestoredClusterDeletesNothingUntilItHasTakenOver() {
-        Ledger restored = Reflection.newProxy(Ledger.class, (proxy, method, arguments) -> switch (method.getName()) {
-            case "restoredAtMillis" -> 1000L;
-            case "mayDeleteFiles" -> InvocationHandler.invokeDefault(proxy, method);
-            default -> method.invoke(catalog.ledger, arguments);
-        });
+        Ledger restored = new RestoredLedger(catalog.ledger, 1000);
         Catalog node = catalog.newNode(restored);
         catalog.create("expiring", EXPIRING);
         catalog.create("purged", Map.of());

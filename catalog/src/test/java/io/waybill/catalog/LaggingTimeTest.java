@@ -3,10 +3,9 @@ package io.waybill.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.waybill.ledger.BackupHolds;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Ledger;
 import io.waybill.protocol.Keys;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -126,17 +125,16 @@ class LaggingTimeTest {
     }
 
     private Ledger lagging() {
-        InvocationHandler handler = (proxy, method, arguments) -> {
-            if (method.getName().equals("possibleLagMillis")) {
+        return new ForwardingLedger(catalog.ledger) {
+            @Override
+            public long possibleLagMillis() {
                 return lag.toMillis();
             }
-            if (method.getName().equals("standstillMillis")) {
+
+            @Override
+            public long standstillMillis() {
                 return standstillMillis;
             }
-            return method.isDefault()
-                    ? InvocationHandler.invokeDefault(proxy, method, arguments)
-                    : method.invoke(catalog.ledger, arguments);
         };
-        return (Ledger) Proxy.newProxyInstance(Ledger.class.getClassLoader(), new Class<?>[] {Ledger.class}, handler);
     }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
-import com.google.common.reflect.Reflection;
 import io.waybill.catalog.names.Footprints;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Uuids;
@@ -14,7 +13,6 @@ import io.waybill.catalog.upkeep.Chore;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
-import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.tables.files.Locations;
@@ -30,7 +28,6 @@ import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SnapshotInfo;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.reflect.InvocationHandler;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -576,12 +573,7 @@ class SparedFilesTest extends OnOneTable {
     private Catalog restoredNode() {
         long restoredAt =
                 catalog.ledger.sync().thenApply(_ -> catalog.ledger.now()).join();
-        return catalog.newNode(
-                Reflection.newProxy(Ledger.class, (proxy, method, arguments) -> switch (method.getName()) {
-                    case "restoredAtMillis" -> restoredAt;
-                    case "mayDeleteFiles" -> InvocationHandler.invokeDefault(proxy, method);
-                    default -> method.invoke(catalog.ledger, arguments);
-                }));
+        return catalog.newNode(new RestoredLedger(catalog.ledger, restoredAt));
     }
 
     private List<Manifest> listOf(Snapshot snapshot) throws IOException {
