@@ -68,6 +68,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [An expiry in a stock transaction](expiry-in-a-transaction.md)
 - [The window, second build](window.md)
 - [A transaction that compacts its own files](self-compaction.md)
+- [One rule keeps deletes with the files that stay](deletes-stay-with-their-files.md)
 - [A placeholder for the history that a window hides](placeholder-snapshot.md)
 - [Deleting files a day late](deleting-files.md)
 - [A purge deletes only where nobody else has been](purging-unshared-directories.md)

@@ -7,6 +7,7 @@
   output, and PyIceberg overstates that number when it is 0.
 - **Fix:** a new manifest's least number is taken from its entries. `NeededDeletes` finds the delete files that still apply, and the catalog writes
   the snapshot's delete manifests, list and summary with them kept. It also distrusts a stored list whose numbers have PyIceberg's pattern.
+- **Since then** [one rule](../deletes-stay-with-their-files.md) has replaced its two cases.
 - **Test:** `FaultySnapshotsTest`: `aCompactionKeepsAnEqualityDeleteThatLandedMeanwhile`, `anOverstatedLeastSequenceNumberIsPutRight`,
   `aDeleteFileThatAnOverstatedNumberHidesStays`.
 - **Cost:** such a delete file stays until a later commit drops it, even if its partition is another.

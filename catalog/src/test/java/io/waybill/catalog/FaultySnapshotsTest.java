@@ -177,7 +177,7 @@ class FaultySnapshotsTest {
                     .deleteFile(output)
                     .addFile(catalog.newFile(1))
                     .commit());
-            assertRefused(steps.request(), 400, "Commit each by itself");
+            assertRefused(steps.request(), 400, "dropped a delete file which still applies");
         } else {
             land(steps.then(t -> t.newDelete().deleteFile(second).commit()));
         }

@@ -10,7 +10,7 @@ import static io.waybill.catalog.simulation.World.Theme.RUNS;
 import com.google.common.collect.ImmutableSet;
 import io.waybill.catalog.simulation.World.Theme;
 import io.waybill.ledger.BackupHolds;
-import io.waybill.tables.commit.delta.NeededDeletes;
+import io.waybill.tables.commit.validation.NeededDeletes;
 import io.waybill.tables.state.RunHandover;
 import java.util.Set;
 
@@ -20,7 +20,7 @@ import java.util.Set;
  */
 enum OldBug {
     /** M3-deletes-undone.md */
-    COMPACTION_UNDOES_A_DELETE(NeededDeletes.class.getName(), "unseenByCompaction", RIGHT_ROWS, DELETES),
+    COMPACTION_UNDOES_A_DELETE(NeededDeletes.class.getName() + "$Search", "neededIn", RIGHT_ROWS, DELETES),
     /** G8-runs-lost-by-a-register.md */
     REGISTER_FORGETS_EXPIRED_RUNS(RunHandover.class.getName(), "takeHorizons", AT_MOST_ONCE, RUNS),
     /** rerun-on-top-of-its-own-part.md */

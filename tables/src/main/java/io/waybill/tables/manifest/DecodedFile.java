@@ -70,6 +70,11 @@ public abstract sealed class DecodedFile<F> implements ContentFile<F> {
         return spec;
     }
 
+    /** Of a file that {@link #forEach} gave. */
+    public static FileEntry entryOf(ContentFile<?> file) {
+        return ((DecodedFile<?>) file).entry;
+    }
+
     /** About how much memory it takes. */
     public long heapBytes() {
         return heapBytes(fields);

@@ -13,16 +13,17 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.DeletionVectors;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.delta.ListClaims;
-import io.waybill.tables.commit.delta.NeededDeletes;
 import io.waybill.tables.commit.delta.SentFiles;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
 import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.validation.NeededDeletes;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
 import io.waybill.tables.state.Lineage;
@@ -82,6 +83,7 @@ public final class OrphanedSnapshot {
             List<Manifest> sentList,
             Base base,
             Lineage table,
+            @Nullable Definition definition,
             EagerExpiry expiry,
             SentFiles sent,
             Manifests manifests) {
@@ -95,7 +97,7 @@ public final class OrphanedSnapshot {
         this.presumed = sentList.stream()
                 .filter(it -> base.list == null && !authors.containsKey(it.snapshotId()))
                 .toList();
-        this.delta = inspect(sentList, base, table, sent);
+        this.delta = inspect(sentList, base, table, definition, sent);
         this.repairs =
                 new ManifestRepairs(delta, base.inRequest == null ? null : base.inRequest.repairs, expiry, manifests);
         repairs.requireNoDeleteHidden();
@@ -177,7 +179,8 @@ public final class OrphanedSnapshot {
                         .formatted(snapshot.id()));
     }
 
-    private Delta inspect(List<Manifest> sentList, Base base, Lineage table, SentFiles sent) {
+    private Delta inspect(
+            List<Manifest> sentList, Base base, Lineage table, @Nullable Definition definition, SentFiles sent) {
         List<Manifest> baseList = requireNonNullElse(base.list, presumed);
         List<Manifest> missing = Delta.without(baseList, sentList);
         List<Manifest> carried = Delta.without(baseList, missing);
@@ -226,10 +229,14 @@ public final class OrphanedSnapshot {
                 || Delta.restatesRowIds(snapshot, before, Delta.filter(kept, this::statesEarlierRowId))) {
             throw cannotBeRemade(snapshot);
         }
-        NeededDeletes needed = NeededDeletes.among(
-                Delta.except(removed, Delta.identities(added)),
-                Delta.filter(added, file -> !file.isData() || keepsEarlierNumber(file)),
-                carried,
+        NeededDeletes needed = NeededDeletes.of(
+                new NeededDeletes.Result(
+                        claims.list(),
+                        created,
+                        Delta.filter(added, file -> !file.isData() || keepsEarlierNumber(file)),
+                        Delta.except(removed, Delta.identities(added)),
+                        steps.stream().anyMatch(step -> step.is(DataOperations.REPLACE))),
+                definition,
                 manifests);
         List<String> mustExist = Stream.concat(added.stream(), needed.files().stream())
                 .map(FileEntry::path)

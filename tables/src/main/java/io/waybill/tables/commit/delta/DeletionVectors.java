@@ -6,7 +6,9 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 
@@ -38,6 +40,19 @@ public final class DeletionVectors {
                 throw Refusal.badRequest(
                         "The commit gives " + file
                                 + " a second deletion vector. A new vector must replace the old one, and hold its positions too");
+            }
+        }
+    }
+
+    /** A vector's row count is the number of its positions. The old one cannot be kept beside the new. */
+    static void requireNoneShrinks(List<FileEntry> added, List<FileEntry> removed) {
+        Map<String, Long> positions = new HashMap<>();
+        Delta.filter(removed, FileEntry::isVector).forEach(old -> positions.put(old.vectorTarget(), old.recordCount()));
+        for (FileEntry vector : Delta.filter(added, FileEntry::isVector)) {
+            if (vector.recordCount() < positions.getOrDefault(vector.vectorTarget(), 0L)) {
+                throw Refusal.badRequest(
+                        "The new deletion vector of " + vector.vectorTarget()
+                                + " has fewer positions than the old one, so deleted rows would come back. It must hold those too");
             }
         }
     }

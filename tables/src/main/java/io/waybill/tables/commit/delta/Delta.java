@@ -6,6 +6,7 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
+import io.waybill.tables.commit.validation.NeededDeletes;
 import io.waybill.tables.files.FileCheck;
 import io.waybill.tables.files.Territory;
 import io.waybill.tables.files.Warehouse;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotSummary;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a writer's snapshot changes against its parent, read from the files themselves.
@@ -58,12 +60,14 @@ public record Delta(
      * Reads a snapshot's new manifests, and refuses it if it loses a file unannounced.
      *
      * @param isFirst whether it begins its table's history, so that it can bring no deleted file back
+     * @param table null if the request creates it
      */
     static Delta inspect(
             SnapshotInfo snapshot,
             List<Manifest> sentList,
             List<Manifest> parentList,
             boolean isFirst,
+            @Nullable Definition table,
             SentFiles sent,
             Manifests manifests) {
         Warehouse warehouse = manifests.warehouse();
@@ -114,7 +118,11 @@ public record Delta(
         }
         requireNoneBorrowed(snapshot, created);
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
-        NeededDeletes needed = NeededDeletes.among(removed, added, parentList, manifests);
+        DeletionVectors.requireNoneShrinks(added, removed);
+        NeededDeletes needed = NeededDeletes.of(
+                new NeededDeletes.Result(list, created, added, removed, snapshot.is(DataOperations.REPLACE)),
+                table,
+                manifests);
         // A snapshot that is not exact cannot be written again, and so keeps its sizes.
         Map<String, Long> sizes = new HashMap<>();
         filter(exact ? added : List.of(), file -> file.statedSize() != null)
@@ -248,7 +256,7 @@ public record Delta(
 
     public static Refusal rewritesHiddenDeletes(SnapshotInfo snapshot) {
         return Refusal.badRequest(
-                "Snapshot %d rewrites rows after a step that dropped a delete file which still applies. Commit each by itself"
+                "Snapshot %d rewrites rows after a step that dropped a delete file which still applies. Commit it by itself"
                         .formatted(snapshot.id()));
     }
 

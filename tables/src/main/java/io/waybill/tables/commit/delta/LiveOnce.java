@@ -5,12 +5,17 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.waybill.protocol.FileNames;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
+import io.waybill.tables.state.Draft;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a snapshot that doubles rows: by making a file live twice, or by keeping one that it says it removes. Such files
@@ -43,7 +48,7 @@ public final class LiveOnce {
             }
         }
         for (String file : kept.elementSet()) {
-            if (removed.contains(file) && kept.count(file) >= dropped.count(file)) {
+            if (removed.contains(file)) {
                 throw staysLive(snapshotId, file);
             }
         }
@@ -54,17 +59,47 @@ public final class LiveOnce {
         }
         Set<String> unaccounted = Sets.difference(Sets.union(removed, kept.elementSet()), dropped.elementSet())
                 .immutableCopy();
-        if (!unaccounted.isEmpty()) {
-            manifests.warehouse().parallel().forEach(carried, manifest -> {
-                for (FileEntry file : manifests.entries(manifest)) {
-                    if (file.isLive() && unaccounted.contains(identityOf(file))) {
-                        throw removed.contains(identityOf(file))
-                                ? staysLive(snapshotId, file.path())
-                                : liveTwice(snapshotId, file.path());
-                    }
-                }
-            });
+        requireNoneIn(
+                carried,
+                unaccounted,
+                file -> removed.contains(identityOf(file))
+                        ? staysLive(snapshotId, file.path())
+                        : liveTwice(snapshotId, file.path()),
+                manifests);
+    }
+
+    /**
+     * No commit here makes a file live twice, but a table may have come so from another catalog, and Iceberg's library then
+     * removes only the entry that it was given. The branch's census knows such files, so other tables' manifests stay unread.
+     *
+     * @param parentId of the snapshot that it lands on
+     */
+    static void requireNoTwinKept(Delta delta, Draft draft, @Nullable Long parentId, Manifests manifests) {
+        if (delta.removed().isEmpty()) {
+            return;
         }
+        List<Manifest> carried = Delta.without(delta.parentList(), delta.dropped()).stream()
+                .filter(Manifest::hasLiveFiles)
+                .toList();
+        if (!carried.isEmpty()) {
+            Census census = Census.of(draft.lineage(), parentId, draft.nowMillis());
+            Set<String> twins = delta.removed().stream()
+                    .filter(file -> census.hasTwice(draft.lineage(), file.identity()))
+                    .map(LiveOnce::identityOf)
+                    .collect(Collectors.toSet());
+            requireNoneIn(carried, twins, file -> staysLive(delta.snapshot().id(), file.path()), manifests);
+        }
+    }
+
+    private static void requireNoneIn(
+            List<Manifest> list, Set<String> files, Function<FileEntry, Refusal> refusal, Manifests manifests) {
+        manifests.warehouse().parallel().forEach(files.isEmpty() ? List.of() : list, manifest -> {
+            List<FileEntry> found =
+                    manifests.select(manifest, file -> file.isLive() && files.contains(identityOf(file)) ? file : null);
+            if (!found.isEmpty()) {
+                throw refusal.apply(found.getFirst());
+            }
+        });
     }
 
     /** An expiry deletes the file that a DELETED entry names, however that is spelled. */
@@ -74,7 +109,8 @@ public final class LiveOnce {
 
     private static Refusal staysLive(long snapshotId, String file) {
         return Refusal.cannotTell(
-                "Snapshot %d marks %s as deleted, but keeps it live in another entry".formatted(snapshotId, file));
+                "Snapshot %d marks %s as deleted, but keeps it live in another entry.".formatted(snapshotId, file)
+                        + " If the table has it twice, rewrite its manifests into one first, or delete the file by its path");
     }
 
     private static Refusal liveTwice(long snapshotId, String file) {

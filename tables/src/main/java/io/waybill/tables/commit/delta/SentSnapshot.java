@@ -65,6 +65,10 @@ public final class SentSnapshot {
     private final Once<Map<String, String>> headerOfFirstTry;
     private final Once<Addition.Files> declared = new Once<>(this::declaredFiles);
     private @Nullable Once<Delta> delta;
+
+    /** The table's, as it was last prepared. Its writer saw no later one. Null if the request creates the table. */
+    private @Nullable Definition definition;
+
     private @Nullable Object comparedWith;
     private @Nullable Once<SetMultimap<String, Integer>> falseBounds;
 
@@ -125,6 +129,7 @@ public final class SentSnapshot {
 
     /** Reads and checks its files. Its parent is in the table, or is the snapshot before it in the same request. */
     public void prepare(Draft likelyBase, @Nullable SentSnapshot parentInRequest) {
+        definition = likelyBase.isNew() ? null : likelyBase.definition();
         files.guesses().during(sent, likelyBase, () -> prepare(likelyBase.lineage(), parentInRequest));
     }
 
@@ -174,7 +179,7 @@ public final class SentSnapshot {
             missesDeletes = !afterExpiry && baseInRequest != null && baseInRequest.hidesDeletes();
             delta = new Once<>(() -> afterExpiry
                     ? inspectOrphan(table, baseList, baseInRequest)
-                    : Delta.inspect(sent, list.get(), requireNonNull(baseList), isFirst, files, manifests));
+                    : Delta.inspect(sent, list.get(), requireNonNull(baseList), isFirst, definition, files, manifests));
         }
         if (missesDeletes && delta.get().rewritesRows()) {
             throw Delta.rewritesHiddenDeletes(sent);
@@ -202,6 +207,7 @@ public final class SentSnapshot {
                 list.get(),
                 new OrphanedSnapshot.Base(baseList, base == null ? null : base.orphan),
                 table,
+                definition,
                 expiry,
                 files,
                 manifests);
@@ -418,6 +424,7 @@ public final class SentSnapshot {
                 IntactSpecs.removeAllButDefault(draft);
                 addOrphan(draft, formatVersion, requireNonNull(orphan), contents, uploads);
             } else {
+                LiveOnce.requireNoTwinKept(read, draft, sent.parentId(), manifests);
                 deleteReach.admit(read, draft, sent.parentId(), read.parentList());
                 snapshots.admit(draft, sent, read.list(), files(read, contents));
             }
@@ -511,6 +518,7 @@ public final class SentSnapshot {
             RebaseRules.requireNoEarlierNumbers(read);
         }
         requireOwnDeletesKept(read, onto, rebased, table, parentInRequest);
+        LiveOnce.requireNoTwinKept(read, draft, parentId, manifests);
         deleteReach.admit(read, draft, parentId, onto);
         Long number = numberForRewrite(read, table, parentInRequest);
         ManifestRebaser.Result content = ManifestRebaser.move(

@@ -175,6 +175,16 @@ public record Census(
     }
 
     boolean has(Lineage table, FileId file) {
+        return hasAtLeast(1, table, file);
+    }
+
+    /** Whether a file was live in two entries, as in a table from another catalog. */
+    public boolean hasTwice(Lineage table, String file) {
+        return hasAtLeast(2, table, FileId.of(file));
+    }
+
+    private boolean hasAtLeast(int times, Lineage table, FileId file) {
+        int found = 0;
         for (int part = 0; part < parts.size(); part++) {
             byte[] hashes = table.rows().note(key(table.tableId(), id, part, noteOf(file.high(), parts.get(part))));
             if (hashes == null) {
@@ -182,7 +192,7 @@ public record Census(
                 throw new Superseded();
             }
             for (Unpacker in = new Unpacker(hashes); in.hasMore(); ) {
-                if (in.fixed() == file.high()) {
+                if (in.fixed() == file.high() && ++found == times) {
                     return true;
                 }
             }

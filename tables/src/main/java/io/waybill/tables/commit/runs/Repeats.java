@@ -170,7 +170,8 @@ public final class Repeats {
             Long head = choosesParent || addition.parentId() != null ? headFor(table.lineage(), addition) : null;
             if (head != null
                     && Census.find(table.lineage(), head, table.nowMillis()) == null
-                    && !addition.files().get().added().isEmpty()) {
+                    && !(addition.files().get().added().isEmpty()
+                            && addition.files().get().removed().isEmpty())) {
                 var _ = Census.of(table.lineage(), head, table.nowMillis());
             }
         }

@@ -44,9 +44,13 @@ interface FileFilter {
     }
 
     /** Iceberg's library writes null for a dropped column, so one partition may have two values in the table's manifests. */
+    static boolean isComparable(PartitionSpec spec) {
+        return spec.fields().stream()
+                .allMatch(field -> field.transform().isVoid() || spec.schema().findType(field.sourceId()) != null);
+    }
+
     static void requireComparable(PartitionSpec spec) {
-        if (spec.fields().stream()
-                .anyMatch(field -> !field.transform().isVoid() && spec.schema().findType(field.sourceId()) == null)) {
+        if (!isComparable(spec)) {
             throw Doubt.of("a column of partition spec " + spec.specId() + " has been dropped");
         }
     }
