@@ -92,7 +92,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: This cluster was restored or replaced, and deletes no files. If the other one is gone for good, run `waybill cluster take-over`.
+          summary: This cluster was restored or replaced, and deletes no files. A drill takes no commits either. If the other one is gone for good, run `waybill cluster take-over`.
 
       - alert: WaybillArchiveBehind
         expr: min by (job) (waybill_archive_lag_seconds and waybill_archive_enabled == 1 and waybill_ready == 1) > 10

@@ -1,5 +1,7 @@
 # Clusters that use one warehouse in turn
 
+[Epochs](epochs.md) have since replaced the hash and the rules about who has run. The marks of deletions and holds remain.
+
 BR54 to BR58 had one cause. Each cluster went by a stand-in for what the others had done: its own restore time, the present
 `archive.retention`, one link that the next restore overwrote, and holds in its own rows. [The storage format](../docs/internals/storage-format.md#other-clusters)
 lists the marks that replace those. `Succession` reads them into the ledger's `Gap`, and searches, keys, revocations, departures and orphans all go by that.

@@ -1,6 +1,6 @@
 # A drill from a backup can pass for a successor
 
-- **Found by** a model, on real processes. It is open, and came with [the search for stand-ins](stand-in-goes-unnoticed.md).
+- **Found by** a model, on real processes. It came with [the search for stand-ins](stand-in-goes-unnoticed.md), and went with it when [epochs](../epochs.md) gave a backup its own `--drill`. The rest of this page is from before.
 - **Showed:** the live node was killed, the drill beside it was stopped 7 s later, and the live node was started. A key from the outage got 422, and a principal that had been removed only on the drill was gone.
   Neither happened if the drill was stopped first, or still ran.
 - **Cause:** a backup's drill and its real restore are the same commands, and leave the same marks.

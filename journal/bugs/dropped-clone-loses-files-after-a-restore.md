@@ -7,5 +7,5 @@
 - **Test:** `DroppedClonesTest`.
 - **Cost:** a few reads and writes for each shared directory. A restored cluster never deletes there. A drop gets 503 if the table begins to share a directory meanwhile.
 - **An unread history** is missing from the index of directories, so the drop first reads it, as an unregister does. That makes such a drop slower. `theFileOfATableWhoseHistoryIsUnreadStays` failed before.
-- **Still open:** a history that cannot be read. Noting the whole warehouse then was rejected: one drop of an encrypted or damaged table would stop all deletions in every restored cluster, for good.
-  `theFileOfATableWhoseHistoryCannotBeReadStays` is expected to fail.
+- **A history that cannot be read** has the drop note the whole warehouse, as an unregister does. That was first rejected, because one drop of an encrypted or damaged table then stops all deletions in every restored cluster, for good.
+  But that only leaks files, where the alternative loses them, and `accept-loss=true` drops a table without notices. `theFileOfATableWhoseHistoryCannotBeReadStays` was an expected failure until then.

@@ -9,3 +9,4 @@
 - **Cost:** one listing at each start, 256 more once the whole cluster has been stopped, and 5 s of watching if there is a later mark. A drill from a backup that outlives the live cluster, and stops before that starts again, counts as its successor.
 - **Test:** `FilesAfterATakeoverTest.aClusterThatIsUpgradedAsItComesBackSearchesBeforeItServes`, and four in `KeysAfterATakeoverTest`, of which two are about drills.
 - **Still open:** a node that fails to list at that start logs a warning and serves, since a denial cannot be told from an outage. A successor that still runs passes for a drill.
+- **Since then:** [epochs](../epochs.md) have replaced this search.

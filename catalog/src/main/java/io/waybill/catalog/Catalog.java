@@ -288,6 +288,9 @@ public final class Catalog {
                 fingerprint,
                 snapshotMillis,
                 ticket -> {
+                    if (Drills.bar(request.operation(), ledger)) {
+                        throw Drills.refusal();
+                    }
                     // A snapshot has guards that hold for every principal.
                     if (!addsSnapshot) {
                         decider.requireFirstSender(request.caller(), fingerprint);
@@ -297,7 +300,8 @@ public final class Catalog {
                             body,
                             ticket.withIntent(request.parameters().get("intent"))));
                 },
-                (ticket, refusal) -> refuse(request, body, ticket, refusal));
+                (ticket, refusal) -> refuse(
+                        request, body, ticket, Drills.bar(request.operation(), ledger) ? Drills.refusal() : refusal));
         Reply reply = Replies.of(request, body.json(), decision, reads, tableId -> mayRead(request, body, tableId));
         if (reply.status() < 300
                 && (Irrevocable.releasesFiles(request, body.json())

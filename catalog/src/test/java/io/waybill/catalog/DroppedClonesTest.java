@@ -22,7 +22,6 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that took another's file and left by a plain drop keeps that file, even from a cluster that never knew of it. */
 class DroppedClonesTest extends OnASharedWarehouse {
@@ -49,9 +48,6 @@ class DroppedClonesTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A plain drop notes only the directories that the catalog can find out",
-            withExceptions = AssertionError.class)
     void theFileOfATableWhoseHistoryCannotBeReadStays() {
         assertItStaysThoughTheIndexLacksIt(
                 () -> warehouse.client.io.addFile(clone.currentSnapshot().manifestListLocation(), new byte[1]));

@@ -61,7 +61,7 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         successor.collect();
         successor.stop();
         if (successorIsOfTheLastRelease) {
-            warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
+            warehouse.marks.list("epochs/").forEach(warehouse.marks::delete);
             warehouse.marks.list("deleted/").forEach(warehouse.marks::delete);
         }
 
@@ -90,31 +90,28 @@ class FilesAfterATakeoverTest extends OnASharedWarehouse {
         assertThat(warehouse.client.files).containsAll(takenAlong);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aTakeoverFromBeforeAClusterBeganIsNoGapInItsHistory(boolean beganWithTheLastRelease) {
+    @Test
+    void aTakeoverFromBeforeAClusterBeganIsNoGapInItsHistory() {
         warehouse.marks.write("taken-over-by", Longs.toByteArray(DataDirectory.newCluster()));
         Cluster later = warehouse.foundEmpty();
         later.stop();
-        if (beganWithTheLastRelease) {
-            warehouse.marks.delete("first-holder/" + later.id);
-        }
 
         assertThat(Gap.endOf(later.start().ledger)).isZero();
     }
 
     @Test
-    void aClusterThatIsUpgradedAsItComesBackSearchesBeforeItServes() {
+    void aTakeoverSearchesAgainAfterASuccessorThatLeftNoRecord() {
         Cluster old = warehouse.found(LONG);
         Cluster successor = successorOf(old);
         successor.overwrite();
         successor.collect();
         successor.stop();
-        for (String newer : Set.of("successors/", "deleted/", "first-holder/")) {
+        for (String newer : Set.of("successors/", "deleted/", "epochs/")) {
             warehouse.marks.list(newer).forEach(warehouse.marks::delete);
         }
 
         old.comeBack();
+        old.takeOver(false);
 
         assertLacksAFile(old.load());
     }

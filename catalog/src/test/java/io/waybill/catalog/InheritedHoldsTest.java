@@ -46,6 +46,7 @@ class InheritedHoldsTest extends OnASharedWarehouse {
 
         old.comeBack();
         old.restartWith(OFF);
+        old.takeOver(false);
         old.collect();
 
         assertThat(warehouse.restore(backup, OFF).start().load().status()).isEqualTo(200);

@@ -5,6 +5,7 @@ import static io.waybill.catalog.SharedWarehouse.LONG;
 import static io.waybill.catalog.SharedWarehouse.OFF;
 import static io.waybill.catalog.SharedWarehouse.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.waybill.catalog.SharedWarehouse.Cluster;
 import io.waybill.ledger.Gap;
@@ -15,19 +16,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A key that another cluster may have decided gets no second outcome. */
 class KeysAfterATakeoverTest extends OnASharedWarehouse {
     @Test
     void theKeysOfAClusterThatRanOnAreRefusedFromTheMomentThatItHalts() {
         Cluster old = warehouse.found(LONG);
-        Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
         Request own = newAppend();
-        String outcome =
-                TestCatalog.json(next.send(own)).required("snapshot-id").asText();
+        String outcome = TestCatalog.json(old.send(own)).required("snapshot-id").asText();
+        old.catchUp();
+        Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
         List<Request> lost = landOn(old);
+        List<Request> unsent = landOn(old);
         List<Integer> atTheNotice = new ArrayList<>();
         warehouse.marks.beforeWrite = name -> {
             if (name.startsWith("replaced/")) {
@@ -37,6 +39,7 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
 
         next.takeOver(true);
 
+        assertThat(unsent).map(request -> next.send(request).status()).containsOnly(422);
         assertThat(lost).map(request -> next.send(request).status()).containsOnly(422);
         assertThat(atTheNotice).containsOnly(422);
         assertThat(TestCatalog.json(next.send(own)).path("snapshot-id").asText())
@@ -72,7 +75,6 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail("Until the takeover, a cluster that runs beside another does not know that one's keys")
     void theyAreRefusedBeforeTheTakeoverToo() {
         Cluster old = warehouse.found(LONG);
         Cluster next = warehouse.restore(null, null, Fencing.NONE, LONG).start();
@@ -81,10 +83,10 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    void aClusterThatTheLastReleaseOnlyFencedRefusesItsSuccessorsKeys() {
+    void aClusterThatTheLastReleaseReplacedRefusesItsSuccessorsKeys() {
         Cluster old = warehouse.found(LONG);
         List<Request> lost = landOnASuccessorOf(old);
-        warehouse.marks.list("successors/").forEach(warehouse.marks::delete);
+        warehouse.marks.list("epochs/").forEach(warehouse.marks::delete);
 
         old.comeBack();
 
@@ -101,7 +103,8 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
         standIn.runOn();
         standIn.stop();
 
-        old.start();
+        assertThatIllegalStateException().isThrownBy(old::start).withMessageContaining("replaced");
+        old.comeBack();
 
         assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
         Gap gap = Gap.in(old.ledger.rows());
@@ -112,7 +115,7 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     @Test
     void aDrillThatTheLiveClusterOutlastedCostsItNoKey() {
         Cluster live = warehouse.found(LONG);
-        Cluster drill = warehouse.restore(live.save(), OFF).start();
+        Cluster drill = warehouse.restore(live.save(), Fencing.NONE, OFF).start();
         drill.runOn();
         drill.stop();
         live.runOn();
@@ -136,18 +139,32 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A drill from a backup leaves the same marks as a restore that served",
-            withExceptions = AssertionError.class)
     void norDoesADrillFromABackupThatEndedWhileItWasStopped() {
         Cluster live = warehouse.found(LONG);
-        Cluster drill = warehouse.restore(live.save(), OFF).start();
+        Cluster drill = warehouse.restore(live.save(), Fencing.NONE, OFF).start();
         live.stop();
         drill.runOn();
         drill.stop();
         Request unsent = newAppend();
 
         assertThat(live.start().send(unsent).status()).isEqualTo(200);
+    }
+
+    /** Releases before 0.5.0 left only the notice, and 0.5.0 nothing at all for a backup that never took over. */
+    @Test
+    void aTakeoverRefusesTheKeysOfASuccessorThatLeftNoRecord() {
+        Cluster old = warehouse.found(LONG);
+        List<Request> lost = landOnASuccessorOf(old);
+        Stream.of("epochs/", "successors/")
+                .map(warehouse.marks::list)
+                .flatMap(List::stream)
+                .forEach(warehouse.marks::delete);
+        old.comeBack();
+
+        old.takeOver(false);
+
+        assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
+        landOn(old);
     }
 
     private List<Request> landOnASuccessorOf(Cluster old) {

@@ -165,6 +165,7 @@ class RandomSuccessionsTest extends OnASharedWarehouse {
             live.stop();
             Cluster earlier = replaced.remove(random.nextInt(replaced.size()));
             earlier.comeBack();
+            assertTakesNoCommit(earlier);
             assertServesNothingMissing(earlier);
             goOnWith(earlier);
         }
@@ -185,6 +186,7 @@ class RandomSuccessionsTest extends OnASharedWarehouse {
         assertServesNothingMissing(live);
         if (drill != null) { // It learns of a deletion only afterwards.
             await().untilAsserted(() -> assertServesNothingMissing(drill));
+            assertTakesNoCommit(drill);
         }
         bringFilesBack();
         landed.forEach((append, snapshotId) -> {
@@ -228,6 +230,10 @@ class RandomSuccessionsTest extends OnASharedWarehouse {
         } else {
             assertLacksAFile(load);
         }
+    }
+
+    private void assertTakesNoCommit(Cluster cluster) {
+        assertThat(TestCatalog.text(cluster.send(newAppend()))).contains("is a drill");
     }
 
     private static long headOf(Cluster cluster) {

@@ -9,9 +9,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.waybill.catalog.SharedWarehouse.Cluster;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
+import java.io.IOException;
+import java.io.InputStream;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -63,13 +67,21 @@ class RefusedRestoresTest extends OnASharedWarehouse {
     }
 
     @Test
-    void aDrillThatTookOverPastTheRetentionCanItselfBeRestored() {
+    void aDrillThatTookOverPastTheRetentionCanItselfBeRestored() throws IOException {
         Cluster old = warehouse.found(BRIEF);
         Cluster drill = warehouse.restore(null, null, Fencing.NONE, LONG).start();
-        drill.overwrite();
+        TestCatalog client = warehouse.client;
+        Map<String, byte[]> versions = new HashMap<>();
+        for (String file : client.files) {
+            try (InputStream in = client.io.newInputFile(file).newStream()) {
+                versions.put(file, in.readAllBytes());
+            }
+        }
         old.overwrite();
         old.collect();
         drill.takeOver(true);
+        assertLacksAFile(drill.load());
+        versions.forEach(client.io::addFile);
         drill.stop();
 
         assertThat(warehouse

@@ -122,8 +122,12 @@ final class SharedWarehouse implements AutoCloseable {
     }
 
     Cluster restore(Path backup, Duration retention) {
+        return restore(backup, Fencing.EVEN_IF_RUNNING, retention);
+    }
+
+    Cluster restore(Path backup, Fencing fencing, Duration retention) {
         Cluster next = new Cluster(retention);
-        RaftLedger.restore(backup, next.config());
+        RaftLedger.restore(backup, fencing, next.config());
         return next;
     }
 
@@ -208,7 +212,7 @@ final class SharedWarehouse implements AutoCloseable {
             start();
         }
 
-        /** Undoes what replaced it, all but the last step, which is its own takeover. */
+        /** Goes back to it, all but the last step, which is its own takeover. */
         void comeBack() {
             stop();
             marks.delete("replaced/" + id);
@@ -354,8 +358,7 @@ final class SharedWarehouse implements AutoCloseable {
             stored.remove(name);
         }
 
-        @Override
-        public OptionalLong lastWriteIn(String folder) {
+        OptionalLong lastWriteIn(String folder) {
             return list(folder).stream().mapToLong(times::get).max();
         }
 

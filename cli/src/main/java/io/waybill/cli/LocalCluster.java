@@ -86,8 +86,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         nodes.forEach(node -> LocalService.delete(admission(node)));
         start();
-        progress.accept("The nodes serve. Taking the warehouse over, which takes 30 s");
-        admin().post("/v1/admin/takeover", Map.of("halt-running", true));
+        admin().post("/v1/admin/takeover", Map.of());
         return report;
     }
 

@@ -90,6 +90,11 @@ public class ForwardingLedger implements Ledger {
     }
 
     @Override
+    public boolean isDrill() {
+        return real.isDrill();
+    }
+
+    @Override
     public boolean mayDeleteFiles() {
         return real.mayDeleteFiles();
     }

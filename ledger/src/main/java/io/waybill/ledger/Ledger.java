@@ -86,6 +86,12 @@ public interface Ledger {
     /** The cluster's id, in hexadecimal digits. A restore makes a new one. Known after {@link #sync}. */
     String cluster();
 
-    /** False from a restore until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
+    /**
+     * Whether this cluster must take no commit, because another holds the warehouse or may. It reads no row and returns at
+     * once if not. Otherwise it waits for a {@link #sync}, and throws as that fails.
+     */
+    boolean isDrill();
+
+    /** False for a drill, and from a restore until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
     boolean mayDeleteFiles();
 }

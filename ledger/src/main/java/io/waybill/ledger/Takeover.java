@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * An operator's word that a restored cluster has replaced the one it was saved from. Until then that one may still run,
- * with tables that name files which this one has no more use for.
+ * An operator's word that a restored cluster is there to stay, and so may delete files. Until then the operator may yet go
+ * back to the old cluster, whose tables name files that this one has no more use for.
  */
 public final class Takeover {
     private static final byte[] KEY = KeyTag.TAKEOVER.key().pack();

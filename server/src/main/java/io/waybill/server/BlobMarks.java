@@ -73,11 +73,6 @@ record BlobMarks(FileIO storage, List<String> warehouses, String root) implement
     }
 
     @Override
-    public OptionalLong lastWriteIn(String folder) {
-        return files(folder).mapToLong(FileInfo::createdAtMillis).max();
-    }
-
-    @Override
     public OptionalLong stamp(String name) {
         write(name, new byte[0]);
         String folder = name.substring(0, name.lastIndexOf('/') + 1);

@@ -194,9 +194,9 @@ public final class Node implements AutoCloseable {
     }
 
     /** Makes a backup the start of a new cluster, on one founder that has not run yet. */
-    public static void restore(NodeConfig config, Path backup) {
+    public static void restore(NodeConfig config, Path backup, RestoreRequest.Fencing fencing) {
         try (FileIO storage = openStorage(config)) {
-            RaftLedger.restore(backup, raftConfig(config, storage));
+            RaftLedger.restore(backup, fencing, raftConfig(config, storage));
         }
     }
 
@@ -423,6 +423,9 @@ public final class Node implements AutoCloseable {
                 .electionTimeout(config.duration(Option.ELECTION_TIMEOUT))
                 .marksEveryCommit(config.flag(Option.MARK_EVERY_COMMIT))
                 .hashInterval(config.duration(Option.HASH_INTERVAL))
+                // An epoch that is claimed on an empty mount point would fence nobody.
+                .restoreCheck(rows ->
+                        WarehouseSeals.enforce(rows, storage, config.catalog().warehouses()))
                 .onHalt(Node::halt);
     }
 

@@ -10,12 +10,14 @@ import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
+import io.waybill.ledger.Rows;
 import io.waybill.storage.LocalFileIO;
 import io.waybill.tables.files.Parallel;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.apache.iceberg.io.FileIO;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,10 +60,22 @@ final class WarehouseSeals {
 
     /** From now on, this node's storage fails wherever a seal that its rows name is missing. */
     void enforce() {
-        for (String warehouse : warehouses) {
-            byte[] name = ledger.rows().get(key(warehouse));
-            if (name != null) {
-                directories().requireSeal(warehouse, new String(name, UTF_8));
+        enforce(ledger.rows(), storage, warehouses, this::key);
+    }
+
+    /** The same for the warehouse of a restore, which has no ledger yet. */
+    static void enforce(Rows rows, FileIO storage, List<String> warehouses) {
+        enforce(rows, storage, warehouses, warehouse -> prefix(warehouse).pack());
+    }
+
+    private static void enforce(
+            Rows rows, @Nullable FileIO storage, List<String> warehouses, Function<String, byte[]> key) {
+        if (storage instanceof LocalFileIO directories) {
+            for (String warehouse : warehouses) {
+                byte[] name = rows.get(key.apply(warehouse));
+                if (name != null) {
+                    directories.requireSeal(warehouse, new String(name, UTF_8));
+                }
             }
         }
     }
@@ -98,8 +112,12 @@ final class WarehouseSeals {
         return (LocalFileIO) requireNonNull(storage);
     }
 
+    private static Packer prefix(String warehouse) {
+        return KeyTag.SEAL.key().text(Homes.canonical(warehouse));
+    }
+
     private byte[] key(String warehouse) {
-        Packer key = KeyTag.SEAL.key().text(Homes.canonical(warehouse));
+        Packer key = prefix(warehouse);
         return (scope == Scope.ARCHIVE ? key.text(ledger.cluster()) : key).pack();
     }
 }

@@ -202,7 +202,7 @@ public final class Decider {
         }
         return JsonUtil.mapper()
                 .createObjectNode()
-                .put("outcome", verdict instanceof Verdict.Expired ? "expired" : "unseen");
+                .put("outcome", verdict instanceof Verdict.Expired || ledger.isDrill() ? "expired" : "unseen");
     }
 
     public boolean isDecided(Caller caller) {

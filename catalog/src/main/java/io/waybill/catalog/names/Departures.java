@@ -60,7 +60,7 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
 
     /**
      * For a table that is dropped without a purge, which is how Trino unregisters. Most such tables are simply gone, so the
-     * notices cover only the directories that it shares, which this returns. Elsewhere they would just stop later tables' deletions.
+     * notices cover only the directories that it may share, which this returns. Elsewhere they would just stop later tables' deletions.
      */
     public Set<String> noteDrop(long tableId, String uuid) {
         try {
@@ -72,16 +72,24 @@ public record Departures(Ledger ledger, Warehouse warehouse) {
                     tableId,
                     MetadataJson.quote(String.valueOf(e.getMessage())));
         }
-        List<String> shared = sharedDirectories(new Overlay(ledger.rows(), List.of()), tableId);
+        Overlay rows = new Overlay(ledger.rows(), List.of());
+        if (Footprint.mayBeAnywhere(rows, tableId)) {
+            LOG.warn(
+                    "Table {} may leave with files that the catalog cannot read, so no restored cluster deletes again",
+                    tableId);
+        }
+        List<String> shared = sharedDirectories(rows, tableId);
         write(notices(uuid, shared));
         return Set.copyOf(shared);
     }
 
-    /** Where both a table and another are known to have had files. */
+    /** Where both a table and another may have had files. */
     public List<String> sharedDirectories(Overlay rows, long tableId) {
-        return Footprint.directories(rows, tableId).stream()
-                .filter(directory -> Footprint.isShared(ledger.rows(), directory, tableId))
-                .toList();
+        return Footprint.mayBeAnywhere(rows, tableId)
+                ? directories(rows, tableId)
+                : Footprint.directories(rows, tableId).stream()
+                        .filter(directory -> Footprint.isShared(ledger.rows(), directory, tableId))
+                        .toList();
     }
 
     private void write(List<String> names) {

@@ -126,7 +126,7 @@ public final class Janitor {
             return; // Garbage and deletion locks would be dated in the past.
         }
         // Until its takeover a restored cluster deletes nothing, and the operator may be bringing files back.
-        if (chore != Chore.UPKEEP && !ledger.mayDeleteFiles()) {
+        if (chore == Chore.UPKEEP ? ledger.isDrill() : !ledger.mayDeleteFiles()) {
             return;
         }
         switch (chore) {

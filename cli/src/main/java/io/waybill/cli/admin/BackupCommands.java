@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.cli.Failure;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.Digest;
 import io.waybill.server.Node;
@@ -16,7 +17,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -67,7 +67,7 @@ public final class BackupCommands {
 
     @Command(
             description =
-                    "Begin a new cluster from a backup or the archive. Run it for one member; the others copy from that one.")
+                    "Begin a new cluster from a backup or the archive, and halt the old one. Run it for one member; the others copy from that one.")
     void restore(
             @Mixin Output output,
             @Parameters(
@@ -77,21 +77,32 @@ public final class BackupCommands {
                     @Nullable
                     Path backup,
             @Option(names = "--config", required = true, paramLabel = "FILE") Path config,
-            @ArgGroup(exclusive = false) @Nullable ArchiveOptions archive) {
+            @ArgGroup(exclusive = false) @Nullable ArchiveOptions archive,
+            @Option(names = "--drill", description = "Leave the old cluster alone. The new one takes no commits.")
+                    boolean drill,
+            @Option(names = "--halt-running", description = "Restore even if the old cluster runs, and halt it.")
+                    boolean haltRunning) {
         if ((backup == null) == (archive == null)) {
             throw new Failure.Usage("Give either a backup's DIRECTORY or --archive.");
         }
+        if (drill && haltRunning) {
+            throw new Failure.Usage("A drill halts nothing. Leave out --drill or --halt-running.");
+        }
+        Fencing fencing = drill ? Fencing.NONE : haltRunning ? Fencing.EVEN_IF_RUNNING : Fencing.IF_STOPPED;
         NodeConfig node = NodeConfig.load(config, System.getenv());
         String source = backup == null ? "the archive" : backup.toString();
         String done = "Restored " + source + " into " + node.dataDirectory()
-                + ". The new cluster deletes no files until you run `waybill cluster take-over`."
-                + " That halts the old cluster for good, so do not run it if this is only a drill.";
+                + (drill
+                        ? ". The new cluster is a drill: it takes no commits, and leaves the old one alone."
+                        : ". The old cluster can no longer start. The new one deletes no files until you run"
+                                + " `waybill cluster take-over`.");
         try {
             if (archive == null) {
-                Node.restore(node, requireNonNull(backup));
+                Node.restore(node, requireNonNull(backup), fencing);
                 output.done(done);
             } else {
-                RestoreReport report = Node.restore(node, archive.request(output::progress));
+                RestoreReport report = Node.restore(
+                        node, new RestoreRequest(archive.cluster, archive.until, fencing, output::progress));
                 output.report(report.toJson().put("result", done), report.toText() + "\n" + done);
             }
         } catch (IllegalArgumentException | IllegalStateException | UncheckedIOException | UnavailableException e) {
@@ -102,10 +113,7 @@ public final class BackupCommands {
 
     /** What a restore from the archive is to do. */
     static final class ArchiveOptions {
-        @Option(
-                names = "--archive",
-                required = true,
-                description = "Restore the archive that the settings name. The old cluster can then never start again.")
+        @Option(names = "--archive", required = true, description = "Restore the archive that the settings name.")
         boolean archive;
 
         @Option(
@@ -116,20 +124,5 @@ public final class BackupCommands {
 
         @Option(names = "--cluster", paramLabel = "ID", description = "Which cluster, if the archive holds several.")
         private @Nullable String cluster;
-
-        @Option(names = "--drill", description = "Leave the old cluster alone, and let it run.")
-        private boolean drill;
-
-        @Option(names = "--halt-running", description = "Restore even if the old cluster runs, and halt it.")
-        private boolean haltRunning;
-
-        RestoreRequest request(Consumer<String> progress) {
-            if (drill && haltRunning) {
-                throw new Failure.Usage("A drill halts nothing. Leave out --drill or --halt-running.");
-            }
-            RestoreRequest.Fencing fencing =
-                    haltRunning ? RestoreRequest.Fencing.EVEN_IF_RUNNING : RestoreRequest.Fencing.IF_STOPPED;
-            return new RestoreRequest(cluster, until, drill ? RestoreRequest.Fencing.NONE : fencing, progress);
-        }
     }
 }

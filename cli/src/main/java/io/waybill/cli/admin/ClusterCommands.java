@@ -20,12 +20,15 @@ public final class ClusterCommands {
         JsonNode nodes = client.get("/v1/admin/overview").path("nodes");
         remote.nodeTable(nodes, "id", "uri", "role", "term", "applied", "lag", "archive-lag-seconds", "state");
         ZoneLayout.of(client.get("/v1/nodes")).warnings().forEach(warning -> remote.progress("Warning: " + warning));
-        long outside =
-                client.get("/v1/admin/status").path("tables-outside-warehouse").asLong();
+        JsonNode status = client.get("/v1/admin/status");
+        long outside = status.path("tables-outside-warehouse").asLong();
         if (outside > 0) {
             remote.progress("""
                     Warning: tables that lie outside the warehouse, and are refused after a restore: %d. \
                     `waybill table health --finding outside-warehouse` names them.""".formatted(outside));
+        }
+        if (status.path("drill").asBoolean()) {
+            remote.progress("This cluster is a drill. It takes no commits unless it takes over.");
         }
         if (!nodes.valueStream().allMatch(node -> node.path("state").asText().equals("ready"))) {
             throw new Failure("Not every node is ready.");
@@ -41,16 +44,20 @@ public final class ClusterCommands {
     @Command(
             name = "take-over",
             description = {
-                "Say that this restored cluster has replaced the old one for good, so it may delete files.",
-                "Every other cluster that has used its warehouse can then never start again. On a drill, that halts the live one."
+                "Say that this cluster holds the warehouse for good, so it may delete files.",
+                "A drill first claims a new epoch, and then takes commits. That halts every other cluster, the live one too."
             })
     void takeOver(
             @Mixin Remote remote,
-            @Option(names = "--halt-running", description = "Do so even if such a cluster runs, and halt it.")
-                    boolean haltRunning) {
-        remote.patientClient().post("/v1/admin/takeover", Map.of("halt-running", haltRunning));
-        remote.done("This cluster now deletes files that it no longer needs. If it was restored or once replaced, every"
-                + " other cluster that has used its warehouse halts, and cannot start again.");
+            @Option(names = "--halt-running", description = "Claim the epoch even if another cluster runs.")
+                    boolean haltRunning,
+            @Option(names = "--keep-files", description = "Only claim the epoch, as a restore does.")
+                    boolean keepFiles) {
+        remote.patientClient().post("/v1/admin/takeover", Map.of("halt-running", haltRunning, "keep-files", keepFiles));
+        remote.done("This cluster holds the warehouse and takes commits. "
+                + (keepFiles
+                        ? "Take over without --keep-files once its tables are right."
+                        : "It now deletes files that it no longer needs."));
     }
 
     @Command(

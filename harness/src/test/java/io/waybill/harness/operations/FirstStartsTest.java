@@ -1,10 +1,12 @@
 package io.waybill.harness.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.waybill.cli.NodeClient;
 import io.waybill.cli.Ports;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.server.Node;
 import io.waybill.server.NodeConfig;
 import io.waybill.server.Seams;
@@ -46,7 +48,7 @@ class FirstStartsTest {
         Path archive = dir.resolve("archive");
         Files.move(archive, dir.resolve("volume"));
         Files.createDirectory(archive);
-        Node.restore(config("new-disk", "archive"), dir.resolve("backup"));
+        Node.restore(config("new-disk", "archive"), dir.resolve("backup"), Fencing.IF_STOPPED);
 
         try (Node _ = Node.start(config("new-disk", "archive"), Seams.NONE)) {
             await().during(Duration.ofSeconds(5))
@@ -57,6 +59,20 @@ class FirstStartsTest {
 
             awaitClustersIn("archive", 2);
         }
+    }
+
+    @Test
+    void aRestoreClaimsNoEpochOnAnEmptyMountPoint() throws IOException {
+        runUntilItArchivesIn("archive");
+        Node.salvage(config("data", "archive"), dir.resolve("backup"));
+        Path warehouse = dir.resolve("lake");
+        Files.move(warehouse, dir.resolve("volume"));
+        Files.createDirectory(warehouse);
+
+        assertThatThrownBy(() -> Node.restore(config("new-disk", "archive"), dir.resolve("backup"), Fencing.IF_STOPPED))
+                .hasMessageContaining("Mount its volume");
+
+        assertThat(warehouse).isEmptyDirectory();
     }
 
     @Test

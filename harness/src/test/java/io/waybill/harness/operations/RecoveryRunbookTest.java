@@ -2,6 +2,7 @@ package io.waybill.harness.operations;
 
 import static io.waybill.harness.operations.Operator.waybill;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
@@ -55,7 +56,7 @@ class RecoveryRunbookTest {
     }
 
     @Test
-    void aDrillServesTheBackupBesideTheClusterAndMayDeleteNothing() throws IOException {
+    void aDrillServesTheBackupBesideTheClusterAndMayChangeNothing() throws IOException {
         Path backup = save(operator, "nightly");
         Properties settings = new Properties();
         try (var reader = Files.newBufferedReader(dir.resolve("n1.properties"))) {
@@ -72,7 +73,9 @@ class RecoveryRunbookTest {
         try (var writer = Files.newBufferedWriter(config)) {
             settings.store(writer, null);
         }
-        waybill("backup", "restore", backup, "--config", config).output();
+        assertThat(waybill("backup", "restore", backup, "--config", config).error())
+                .contains("Another cluster runs", "--drill");
+        waybill("backup", "restore", backup, "--config", config, "--drill").output();
 
         JavaProcess node = JavaProcess.tethered(
                 dir.resolve("drill"), List.of(), Main.class, "serve", "--config", config.toString());
@@ -80,7 +83,11 @@ class RecoveryRunbookTest {
         try {
             Operator drill = new Operator(URI.create("http://127.0.0.1:" + port));
             await().until(() -> drill.run("cluster", "status").status() == 0);
+            assertThat(drill.run("cluster", "status").err()).contains("is a drill");
             assertThat(namespaces(drill)).containsExactly("before");
+            NodeClient writer = new NodeClient(List.of(drill.node()), PATIENCE);
+            assertThatThrownBy(() -> writer.post("/v1/namespaces", Map.of("namespace", List.of("drilled"))))
+                    .hasMessageContaining("is a drill");
             assertThat(metrics(drill)).contains("waybill_deletes_files 0");
             assertThat(metrics(operator)).contains("waybill_deletes_files 1");
         } finally {

@@ -93,7 +93,7 @@ class UpAndDownTest {
                 dir.resolve("drill.properties"), Files.readString(config) + "\ndata.dir=" + dir.resolve("drill"));
         assertThat(waybill("backup", "restore", "--config", drill, "--archive", "--drill")
                         .output())
-                .contains("do not run it if this is only a drill");
+                .contains("is a drill");
 
         assertThat(waybill("up", "--dir", dir, "--restore", "--detach").output())
                 .contains("Restored every commit up to", "depot.kept", "n4 ");

@@ -49,6 +49,11 @@ public abstract class LoneLedger implements Ledger {
     }
 
     @Override
+    public boolean isDrill() {
+        return false;
+    }
+
+    @Override
     public boolean mayDeleteFiles() {
         return restoredAtMillis() == 0 || Takeover.isRecorded(this);
     }

@@ -45,11 +45,6 @@ public interface MarkStore {
         return List.of(this);
     }
 
-    /** When this place says that a file in a folder was last written, if it has one and keeps times. */
-    default OptionalLong lastWriteIn(String folder) {
-        return OptionalLong.empty();
-    }
-
     /** Writes a file, and returns the time at which this place says that it did, if it keeps times. */
     default OptionalLong stamp(String name) {
         return OptionalLong.empty();

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.SelectStrategyFactory;
+import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
 import io.waybill.ledger.raft.net.PacketFilter;
 import java.nio.file.Path;
@@ -23,6 +24,7 @@ public final class RaftConfig {
     private MachineClock clock = MachineClock.system();
     private Predicate<String> mayReach = _ -> true;
     private Consumer<String> onHalt = _ -> {};
+    private Consumer<Rows> restoreCheck = _ -> {};
     private Duration electionTimeout = Duration.ofMillis(450);
     private Duration patience = Duration.ofSeconds(10);
     private Duration stuckAfter = Duration.ofSeconds(60);
@@ -75,6 +77,12 @@ public final class RaftConfig {
     /** Told the reason, once, when the ledger has stopped for good. The process should exit. */
     public RaftConfig onHalt(Consumer<String> value) {
         onHalt = value;
+        return this;
+    }
+
+    /** Is shown a restore's rows before any other cluster is fenced, and may refuse them by throwing. */
+    public RaftConfig restoreCheck(Consumer<Rows> value) {
+        restoreCheck = value;
         return this;
     }
 
@@ -177,6 +185,10 @@ public final class RaftConfig {
 
     public Consumer<String> onHalt() {
         return onHalt;
+    }
+
+    Consumer<Rows> restoreCheck() {
+        return restoreCheck;
     }
 
     public Duration electionTimeout() {

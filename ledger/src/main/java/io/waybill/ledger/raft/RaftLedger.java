@@ -1,7 +1,6 @@
 package io.waybill.ledger.raft;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.annotations.VisibleForTesting;
 import com.google.common.base.Throwables;
@@ -19,6 +18,7 @@ import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.archive.ArchiveConfig;
 import io.waybill.ledger.raft.archive.Restore;
 import io.waybill.ledger.raft.archive.RestoreRequest;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.raft.flow.Comparison;
 import io.waybill.ledger.raft.flow.Digests;
 import io.waybill.ledger.raft.guard.DataDirectory;
@@ -36,7 +36,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,38 +77,23 @@ public final class RaftLedger implements Ledger, AutoCloseable {
      * Makes a backup the start of a new cluster. Call it for one founder, whose directory is empty. The others start
      * empty and copy from it.
      */
-    public static void restore(Path backup, RaftConfig config) {
-        found(config, DataDirectory.newCluster(), store -> Backups.restore(backup, store));
-    }
-
-    /** The same from the archive. The old cluster is fenced before the new one can start, unless this is a drill. */
-    public static void restore(RestoreRequest request, RaftConfig config, Restore.Observer observer) {
-        ArchiveConfig archive = config.archive();
-        checkArgument(archive != null, "These settings name no archive. Set archive.location");
-        boolean isDrill = request.fencing() == RestoreRequest.Fencing.NONE;
-        long cluster = isDrill ? DataDirectory.newDrill() : DataDirectory.newCluster();
-        TakeoverFence fence = new TakeoverFence(config, () -> cluster, _ -> {});
-        found(config, cluster, store -> {
-            Restore restore = new Restore(archive.storage(), config.marks(), request, fence);
-            request.progress().accept("Restoring cluster " + restore.cluster());
-            if (request.fencing() == RestoreRequest.Fencing.IF_STOPPED) {
-                fence.requireOthersStopped();
-            }
-            restore.into(store, isDrill ? () -> {} : () -> fence.replace(restore.cluster()), observer);
+    public static void restore(Path backup, Fencing fencing, RaftConfig config) {
+        Founding.restore(config, fencing, (store, founding) -> {
+            founding.requireOthersStopped();
+            Backups.restore(backup, store, rows -> founding.claim(rows, List.of()));
         });
     }
 
-    private static void found(RaftConfig config, long cluster, Consumer<Path> fillStore) {
-        checkArgument(
-                config.founders().contains(config.self()), "Restore on one of the members, not on %s", config.self());
-        try (DataDirectory directory = DataDirectory.open(config.directory(), config.self())) {
-            checkState(
-                    directory.cluster() == DataDirectory.NONE && !Files.exists(directory.raft()),
-                    "%s has been used by a node. Restore into an empty directory",
-                    config.directory());
-            fillStore.accept(directory.store());
-            directory.join(cluster);
-        }
+    /** The same from the archive. */
+    public static void restore(RestoreRequest request, RaftConfig config, Restore.Observer observer) {
+        ArchiveConfig archive = config.archive();
+        checkArgument(archive != null, "These settings name no archive. Set archive.location");
+        Founding.restore(config, request.fencing(), (store, founding) -> {
+            Restore restore = new Restore(archive.storage(), config.marks(), request, founding.epochs());
+            request.progress().accept("Restoring cluster " + restore.cluster());
+            founding.requireOthersStopped();
+            restore.into(store, founding::claim, observer);
+        });
     }
 
     /** Saves all that a stopped node holds, as {@link #backup} does without a majority. */
@@ -213,21 +197,43 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     }
 
     @Override
+    public boolean isDrill() {
+        if (replication.succession.isWriter()) {
+            return false;
+        }
+        await(sync());
+        return replication.succession.isDrill();
+    }
+
+    /** The epoch that this node's rows name. Never waits for the network. */
+    public Epoch epoch() {
+        return replication.succession.epoch();
+    }
+
+    @Override
     public boolean mayDeleteFiles() {
         return replication.fence.isOpen()
+                && replication.succession.isWriter()
                 && !replication.upgradeHold.isOwed()
                 && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
     }
 
     /**
-     * Makes this the one cluster that deletes files in the warehouse and, if it was restored or once replaced, halts the
-     * others. Needs storage and a majority.
+     * Claims a new epoch of the warehouse, which halts every other cluster, unless this one holds the newest. Needs storage
+     * and a majority.
      *
      * @param haltRunning whether to do so even if one of the others runs
      */
-    public void takeOver(boolean haltRunning) {
+    public void claimEpoch(boolean haltRunning) {
         await(sync());
-        replication.succession.takeOver(this, haltRunning);
+        replication.succession.claim(this, haltRunning);
+        replication.archiver.drain();
+    }
+
+    /** Does {@link #claimEpoch}, and makes this the one cluster that deletes files in the warehouse. */
+    public void takeOver(boolean haltRunning) {
+        claimEpoch(haltRunning);
+        replication.succession.allowDeletions(this);
         replication.archiver.drain();
     }
 

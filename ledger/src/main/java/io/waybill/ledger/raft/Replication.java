@@ -102,6 +102,7 @@ final class Replication implements AutoCloseable {
     private final AtomicReference<@Nullable String> stopped = new AtomicReference<>();
     private final AtomicBoolean closed = new AtomicBoolean();
     private volatile boolean started;
+    private volatile boolean hasLog;
 
     private Replication(RaftConfig config, DataDirectory directory) {
         this.config = config;
@@ -119,7 +120,7 @@ final class Replication implements AutoCloseable {
         forkAlarm = new ForkAlarm(engine, leadership, store.appliedIndex(), directory.raft(), this::halt);
         marks = new Marks(config, directory);
         guard = new DiskGuard(config, directory, engine, marks, store.appliedIndex());
-        fence = new TakeoverFence(config, directory::cluster, this::halt);
+        fence = new TakeoverFence(config, this::clusterOfTheLog, this::halt);
         succession = new Succession(config, directory::cluster, store, fence);
         vouching = new Vouching(config, engine, guard, marks, fence::allowsChanges);
         engine.gate().vouchUnder(vouching::note);
@@ -207,6 +208,14 @@ final class Replication implements AutoCloseable {
         }
     }
 
+    /** A node without entries has joined on another's word, and may yet follow that one's restore. So no notice halts it. */
+    private long clusterOfTheLog() {
+        if (!hasLog && engine.lastEntry().getIndex() > 0) {
+            hasLog = true;
+        }
+        return hasLog ? directory.cluster() : DataDirectory.NONE;
+    }
+
     private Pacer pacer(Lane lane, Runnable step) {
         return new Pacer(network.thread(lane), marks::writeTime, config::batchingPause, step);
     }
@@ -243,6 +252,10 @@ final class Replication implements AutoCloseable {
 
     private void beginRestoredLog(Checkpoints checkpoints) {
         if (store.restoredAtMillis() != 0) {
+            checkState(
+                    directory.cluster() != DataDirectory.NONE,
+                    "A restore into %s did not finish. Delete its store, and restore again",
+                    config.directory());
             succession.begin();
         }
         try {
@@ -286,7 +299,7 @@ final class Replication implements AutoCloseable {
         messenger.serveAsRelay();
 
         surveyor.serve(dispatcher, vouching, () -> problem() == null);
-        archiver.start(ledger, dispatcher, fence::isReplaced);
+        archiver.start(ledger, dispatcher, succession.epochs::isReplaced);
         network.listen(dispatcher, hosts);
         started = true;
         every(Duration.ofMillis(100), surveyor::look);
@@ -298,9 +311,7 @@ final class Replication implements AutoCloseable {
         every(Duration.ofMillis(200), () -> {
             marks.terms().keepAheadOf(engine.term());
             termEnds.note(applyLag.applied());
-            if (succession.isSettled()) { // Until then, the last mark must show when this cluster stopped.
-                marks.publish(engine.roster().all());
-            }
+            marks.publish(engine.roster().all());
         });
         every(Duration.ofMillis(200), () -> checkups.tend(store.timeMillis(), leadership.termLed() != 0));
         every(TakeoverFence.LOOK_EVERY, () -> {

@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.RateLimiter;
@@ -11,7 +10,6 @@ import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
-import io.waybill.ledger.Unpacker;
 import io.waybill.ledger.Verdict;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
@@ -19,9 +17,9 @@ import io.waybill.ledger.store.Store;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -29,55 +27,97 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells the ledger what other clusters have done to its warehouse: which files they may have deleted, which keys they may
- * have decided, and which backups they have saved. It does so when a restored log begins, at a takeover, and when a
- * cluster that was replaced runs again. Until its takeover, a cluster also watches the others' deletions.
+ * Keeps a cluster's {@link Epoch} in step with the warehouse's {@link Epochs}. A cluster is either the writer of an epoch or
+ * a drill, which takes no commits. It changes in three ways:
+ *
+ * <ul>
+ *   <li>A restored log {@linkplain #begin begins} in the epoch that its restore won, or else as a drill.
+ *   <li>A cluster that finds its epoch ended, and no notice to halt it, becomes a drill.
+ *   <li>A drill {@linkplain #claim claims} a new epoch, and becomes its writer.
+ * </ul>
+ *
+ * <p>Each time, the ledger learns what other clusters may have done until then: which keys they may have decided, which
+ * files they may have deleted, and which backups they have saved. That is its {@link Gap}.
  */
 final class Succession {
     static final String UNSETTLED = "It has yet to learn from storage whether another cluster has run in its place";
 
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
-    /** How far past its notice the keys can be dated that a replaced cluster decides, unless they are early keys. */
-    private static final long LAST_KEYS_MILLIS =
-            TakeoverFence.CHANGES_LAST.plus(EarlyKeys.TOLERANCE).toMillis();
-    /** A hash of the other clusters' marks as of the gap's end. */
-    private static final byte[] OTHERS_MARKS = Gap.prefix().tag('m').pack();
+
+    private enum Standing {
+        WRITER,
+        DRILL,
+        /** Storage records a successor that this node's rows do not account for. */
+        OVERTAKEN
+    }
 
     final DeletionMarks deletions;
     final HoldMarks holds;
+    final Epochs epochs;
 
     private final RaftConfig config;
     private final LongSupplier cluster;
     private final Store store;
     private final TakeoverFence fence;
+    /** How lately storage has borne the standing out. The fence's lease does not tell, since a notice can be deleted. */
+    private final StorageLease lease;
+
     private final RateLimiter complaints = RateLimiter.create(1.0 / 30);
     private CompletableFuture<?> looking = completedFuture(null);
     private long nextLookNanos;
-    private volatile boolean settled;
+    private volatile Standing standing = Standing.WRITER;
 
     Succession(RaftConfig config, LongSupplier cluster, Store store, TakeoverFence fence) {
         this.config = config;
         this.cluster = cluster;
         this.store = store;
         this.fence = fence;
+        this.epochs = new Epochs(config);
+        this.lease = new StorageLease(config.clock(), this::askForStanding);
         this.deletions = new DeletionMarks(config, cluster, store);
         this.holds = new HoldMarks(config.marks(), cluster, store);
         this.nextLookNanos = config.clock().nanoTime();
     }
 
+    Epoch epoch() {
+        return Epoch.of(cluster.getAsLong(), store);
+    }
+
     /** Whether the gap covers every cluster that has replaced this one. Until then it must judge no key, and serve no read. */
     boolean isSettled() {
-        return settled;
+        return standing != Standing.OVERTAKEN && lease.isYoungerThan(TakeoverFence.READS_LAST);
+    }
+
+    /** Whether no later epoch can have begun to serve. It reads no row and never waits, so it may wrongly say no. */
+    boolean isWriter() {
+        // The lease comes first, since it is renewed only after the standing is set.
+        return lease.isYoungerThan(TakeoverFence.READS_LAST) && standing == Standing.WRITER;
+    }
+
+    /** The sure answer, for a node whose rows are current. It may wait for storage. */
+    boolean isDrill() {
+        if (epoch().isDrill()) {
+            return true;
+        }
+        refreshStanding();
+        if (!isWriter()) {
+            throw new UnavailableException("This node cannot take a commit. " + UNSETTLED);
+        }
+        return false;
     }
 
     /** For a restored store, before its log begins. Every table is then searched, and every earlier key refused. */
     void begin() {
+        long own = cluster.getAsLong();
         List<Edit.Put> edits = new ArrayList<>();
-        edits.add(Descent.of(store).adding(new Descent.Fork(cluster.getAsLong(), store.timeMillis())));
+        edits.add(Descent.of(store).adding(new Descent.Fork(own, store.timeMillis())));
         EarlyKeys.Known early;
         try {
-            edits.add(put(OTHERS_MARKS, hashOfOthersMarks()));
+            // A restore names its cluster on the disk only once it has won, so a claim that is found here was
+            // completed.
+            OptionalLong claimed = epochs.lastClaimOf(own);
+            edits.add(new Epoch(own, claimed.orElse(0), claimed.isEmpty()).put());
             othersDeletions().forEach(mark -> edits.add(DeletionMarks.seen(mark)));
             config.clock().sleep(EarlyKeys.TOLERANCE);
             early = EarlyKeys.allIn(config.marks());
@@ -87,56 +127,56 @@ final class Succession {
         store.prepare(early.keys, early.coveredUntil, edits);
     }
 
-    /** See {@link RaftLedger#takeOver}. If no other cluster has run meanwhile, it costs no search and refuses no key. */
-    void takeOver(Ledger ledger, boolean haltRunning) {
-        boolean replacing = store.restoredAtMillis() != 0
-                || !fence.successorsOf(DataDirectory.name(cluster.getAsLong())).isEmpty();
-        long began = currentMillis(ledger);
-        if (replacing && !haltRunning) {
-            fence.requireOthersStopped();
-        }
-        var _ = inheritance(); // A mark that cannot be read should refuse the takeover before that halts anyone.
-        boolean halting = replacing && haltRunning;
-        if (halting || hashOfOthersMarks() != number(OTHERS_MARKS)) {
-            // Their clients resend here as soon as they halt, which is long before the takeover ends.
-            long until = halting ? currentMillis(ledger) + LAST_KEYS_MILLIS : began;
-            widenGap(ledger, gap -> gap.losingKeysUntil(until), List.of());
-        }
-        long fencedFrom = currentMillis(ledger);
-        fence.shutOthersOut(replacing);
-
-        long now = currentMillis(ledger);
-        long marks = hashOfOthersMarks();
-        List<Edit> edits = inheritance();
-        edits.addAll(Takeover.of(ledger).edits());
-        if (!halting && marks == number(OTHERS_MARKS)) {
-            RaftLedger.await(ledger.propose(new Command(null, List.of(), edits)));
+    /** Makes this cluster the writer of a numbered epoch, unless it is. Call it after a sync. */
+    void claim(Ledger ledger, boolean haltRunning) {
+        if (!isDrill() && epoch().number() != 0) {
             return;
         }
-        edits.add(put(OTHERS_MARKS, marks));
-        long fencedBy = Math.max(fencedFrom, now - TakeoverFence.READS_LAST.toMillis());
-        widenGap(
+        // What would fail below should refuse the claim before that halts anyone.
+        var _ = currentMillis(ledger);
+        var _ = inheritance();
+        if (!haltRunning) {
+            epochs.requireOthersStopped(cluster.getAsLong());
+        }
+        Epochs.Won won = epochs.claim(cluster.getAsLong(), List.of());
+        config.clock().sleep(EarlyKeys.TOLERANCE);
+        boolean lacksHistory = won.hadOthers() || epoch().isDrill();
+        enter(
                 ledger,
-                gap -> gap.endingAt(now).losingKeysUntil(replacing ? fencedBy + LAST_KEYS_MILLIS : began),
-                edits);
+                won.epoch(),
+                lacksHistory,
+                List.of(),
+                () -> epoch().number() < won.epoch().number());
+    }
+
+    /** Lets the writer of an epoch delete files, other than those that any cluster's backups hold. */
+    void allowDeletions(Ledger ledger) {
+        watchDeletions(ledger);
+        List<Edit> edits = new ArrayList<>(fromStorage(holds::inheritance));
+        edits.addAll(Takeover.of(ledger).edits());
+        RaftLedger.await(ledger.propose(new Command(null, List.of(), edits)));
+        fence.open();
     }
 
     /** Starts a look at storage, if one is due. One thread calls this. */
     void pulse(Ledger ledger, boolean leads) {
+        if (cluster.getAsLong() == DataDirectory.NONE) {
+            return;
+        }
+        lease.renewSoon();
         long nanos = config.clock().nanoTime();
-        if (!fence.allowsReads()) { // A takeover may have come and been undone since storage last answered.
-            settled = false;
-            nextLookNanos = nanos;
-        } else if (looking.isDone() && nanos - nextLookNanos >= 0) {
+        boolean hasWork = standing == Standing.OVERTAKEN || leads;
+        if (hasWork && fence.allowsReads() && looking.isDone() && nanos - nextLookNanos >= 0) {
             nextLookNanos = nanos + LOOK_EVERY.toNanos();
-            looking = CompletableFuture.runAsync(() -> look(ledger, leads), Engine.THREADS);
+            looking = CompletableFuture.runAsync(() -> look(ledger), Engine.THREADS);
         }
     }
 
-    private void look(Ledger ledger, boolean leads) {
+    private void look(Ledger ledger) {
         try {
-            settle(ledger);
-            if (leads && Gap.endOf(ledger) != 0 && !ledger.mayDeleteFiles()) {
+            if (standing == Standing.OVERTAKEN) {
+                comeBack(ledger);
+            } else if (Gap.endOf(ledger) != 0 && !ledger.mayDeleteFiles()) {
                 watchDeletions(ledger);
             }
         } catch (RuntimeException e) {
@@ -146,59 +186,52 @@ final class Succession {
         }
     }
 
-    /** A cluster that runs though it has a new successor is back because the operator has undone that. */
-    private void settle(Ledger ledger) {
-        List<String> replacements = fence.replacements();
-        // A node that has served without a break would have seen a notice.
-        OptionalLong holder = settled ? OptionalLong.empty() : laterHolder();
-        Map<String, Long> standIns =
-                settled ? Map.of() : StandIns.of(DataDirectory.name(cluster.getAsLong()), config, fence::mayHaveServed);
-        if (!uncovered(replacements, holder, standIns).isEmpty()) {
-            settled = false;
-            long back = currentMillis(ledger);
-            // The rows are current now, and may show a restore that an empty node did not know of.
-            List<byte[]> uncovered = uncovered(replacements, laterHolder(), standIns);
-            if (!uncovered.isEmpty()) { // Otherwise this node had only lagged.
-                // Storage's last word may be from before the notice.
-                config.clock().sleep(TakeoverFence.CHANGES_LAST);
-                fence.requireNotReplaced();
-                List<Edit> edits = inheritance();
-                edits.add(put(OTHERS_MARKS, hashOfOthersMarks()));
-                uncovered.forEach(row -> edits.add(put(row, back)));
-                widenGap(
-                        ledger,
-                        gap -> gap.endingAt(back).losingKeysUntil(back + TakeoverFence.CHANGES_LAST.toMillis()),
-                        edits);
-            }
-        }
-        settled = true;
+    private boolean askForStanding() {
+        Epoch epoch = epoch();
+        boolean overtaken = isOvertaken(epoch, epochs.replacementsOf(epoch.cluster()));
+        standing = overtaken ? Standing.OVERTAKEN : epoch.isDrill() ? Standing.DRILL : Standing.WRITER;
+        return !overtaken;
     }
 
-    /** A restored cluster has no warehouse to lose before its takeover. */
-    private OptionalLong laterHolder() {
-        boolean tookOver = Takeover.isRecorded(store.rows(), store.restoredAtMillis());
-        return tookOver || store.restoredAtMillis() == 0 ? fence.laterHolder(tookOver) : OptionalLong.empty();
+    private void refreshStanding() {
+        var _ = fromStorage(lease::renew);
     }
 
-    /**
-     * The missing rows that would say that the gap covers this cluster's successors. Release 60f72f1d lists none. Once its notice is
-     * deleted, its takeover shows in that a warehouse which this cluster held is another's, or among the {@link StandIns}.
-     */
-    private List<byte[]> uncovered(List<String> replacements, OptionalLong laterHolder, Map<String, Long> standIns) {
-        List<byte[]> rows = new ArrayList<>();
-        if (!replacements.isEmpty()) {
-            rows.add(Gap.prefix()
-                    .tag('s')
-                    .fixed(cluster.getAsLong())
-                    .text(String.join("", replacements))
-                    .pack());
+    /** The list of replacements also tells of those that 0.5.0 made, and of a drill's. */
+    private boolean isOvertaken(Epoch epoch, List<String> replacements) {
+        return (!replacements.isEmpty()
+                        && store.rows().get(accountOf(replacements).key()) == null)
+                || (!epoch.isDrill() && epochs.hasEnded(epoch));
+    }
+
+    /** A cluster that runs though it has a new successor is back, because the operator has deleted its notice. */
+    private void comeBack(Ledger ledger) {
+        var _ = currentMillis(ledger); // This node's rows may only have lagged.
+        Epoch epoch = epoch();
+        List<String> replacements = epochs.replacementsOf(epoch.cluster());
+        if (isOvertaken(epoch, replacements)) {
+            fence.requireNoNotice();
+            enter(ledger, epoch.ended(), true, List.of(accountOf(replacements)), () -> epoch().equals(epoch));
+            LOG.warn("Another cluster has held the warehouse since this one did. This one is now a drill, and takes no"
+                    + " commits until `waybill cluster take-over`");
         }
-        laterHolder.ifPresent(holder -> rows.add(
-                Gap.prefix().tag('o').fixed(cluster.getAsLong()).fixed(holder).pack()));
-        standIns.forEach((other, until) ->
-                rows.add(Gap.prefix().tag('i').text(other).fixed(until).pack()));
-        rows.removeIf(row -> number(row) != 0);
-        return rows;
+        refreshStanding();
+    }
+
+    /** The row that says that the gap covers these replacements. */
+    private Edit.Put accountOf(List<String> replacements) {
+        Packer key = Gap.prefix().tag('s').fixed(cluster.getAsLong()).text(String.join("", replacements));
+        return new Edit.Put(key.pack(), new Packer().number(1).pack());
+    }
+
+    /** @param lacksHistory whether another cluster may have written until now */
+    private void enter(Ledger ledger, Epoch epoch, boolean lacksHistory, List<Edit> more, BooleanSupplier isDue) {
+        long now = currentMillis(ledger);
+        List<Edit> edits = inheritance();
+        edits.addAll(more);
+        edits.add(epoch.put());
+        widenGap(ledger, gap -> lacksHistory ? gap.endingAt(now).losingKeysUntil(now) : gap, edits, isDue);
+        refreshStanding();
     }
 
     private void watchDeletions(Ledger ledger) {
@@ -207,25 +240,29 @@ final class Succession {
                 .<Edit>map(DeletionMarks::seen)
                 .toList();
         if (!seen.isEmpty()) {
-            long now = currentMillis(ledger);
-            widenGap(ledger, gap -> gap.doubtingFilesAt(Math.max(now, store.restoredAtMillis() + 1)), seen);
+            long now = Math.max(currentMillis(ledger), store.restoredAtMillis() + 1);
+            widenGap(ledger, gap -> gap.doubtingFilesAt(now), seen, () -> true);
         }
     }
 
-    private void widenGap(Ledger ledger, UnaryOperator<Gap> widen, List<Edit> more) {
-        Verdict verdict;
-        do {
-            Gap gap = Gap.in(store.rows());
+    /** @param isDue is asked after the gap is read, so the command's condition also covers the epoch that it goes by */
+    private void widenGap(Ledger ledger, UnaryOperator<Gap> widen, List<Edit> more, BooleanSupplier isDue) {
+        for (Gap gap = Gap.in(store.rows()); isDue.getAsBoolean(); gap = Gap.in(store.rows())) {
             Gap wider = widen.apply(gap);
             List<Edit> edits = new ArrayList<>(more);
-            if (wider.keysMillis() != gap.keysMillis() || wider.endMillis() != gap.endMillis()) {
+            if (wider.endMillis() != gap.endMillis()) {
                 EarlyKeys.Known early = fromStorage(() -> EarlyKeys.allIn(config.marks()));
                 wider = wider.losingKeysUntil(early.coveredUntil);
                 edits.addAll(LostKeys.listing(early.keys, wider));
             }
-            edits.add(wider.put());
-            verdict = RaftLedger.await(ledger.propose(new Command(null, List.of(gap.isUnchanged()), edits)));
-        } while (verdict instanceof Verdict.Stale);
+            if (!wider.equals(gap)) {
+                edits.add(wider.put());
+            }
+            Command command = new Command(null, List.of(gap.isUnchanged()), edits);
+            if (RaftLedger.await(ledger.propose(command)) instanceof Verdict.Applied) {
+                return;
+            }
+        }
     }
 
     /** The others' holds, and that their deletions so far are known. */
@@ -239,10 +276,6 @@ final class Succession {
         return fromStorage(() -> DeletionMarks.unseenBy(store.rows(), config.marks())).stream()
                 .filter(mark -> mark.cluster() != cluster.getAsLong())
                 .toList();
-    }
-
-    private long hashOfOthersMarks() {
-        return fromStorage(fence::hashOfOthersMarks);
     }
 
     /** By a new entry, since the last one may be from before a downtime. The rows are current afterwards. */
@@ -260,13 +293,5 @@ final class Succession {
         } catch (RuntimeException e) {
             throw new UnavailableException("Cannot read what other clusters have left in the warehouse: " + e);
         }
-    }
-
-    private long number(byte[] key) {
-        return new Unpacker(requireNonNullElse(store.rows().get(key), new byte[1])).number();
-    }
-
-    private static Edit.Put put(byte[] key, long number) {
-        return new Edit.Put(key, new Packer().number(number).pack());
     }
 }

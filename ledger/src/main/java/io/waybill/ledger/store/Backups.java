@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.io.MoreFiles;
+import io.waybill.ledger.Rows;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
@@ -78,18 +79,43 @@ public final class Backups {
      * log's first entry are expired, since their outcome may be lost.
      */
     public static void restore(Path backup, Path directory) {
-        try (Store store = Store.open(directory)) {
-            requireEmpty(store, directory);
-            store.restore(backup);
-        }
+        restore(backup, directory, _ -> {});
+    }
+
+    /** @param whenSound is shown the rows before the store appears, and may refuse them */
+    public static void restore(Path backup, Path directory, Consumer<Rows> whenSound) {
+        fill(directory, scratch -> {
+            try (Store store = Store.open(draftStoreIn(scratch))) {
+                store.restore(backup);
+            }
+            try (Store store = Store.open(draftStoreIn(scratch))) {
+                whenSound.accept(store.rows());
+            }
+        });
     }
 
     /**
-     * The same from a checkpoint that is elsewhere and the log that follows it. The store appears only once it is whole.
+     * The same from a checkpoint that is elsewhere and the log that follows it.
      *
      * @param download puts the checkpoint's files into an empty directory
      */
     public static void restore(Path directory, Consumer<Path> download, Consumer<Store> replay) {
+        fill(
+                directory,
+                scratch -> Disk.run(directory, () -> {
+                    Path checkpoint = Files.createDirectory(scratch.resolve("checkpoint"));
+                    download.accept(checkpoint);
+                    try (Store store = Store.open(draftStoreIn(scratch))) {
+                        store.install(checkpoint);
+                        Disk.delete(checkpoint);
+                        replay.accept(store);
+                        store.rewind();
+                    }
+                }));
+    }
+
+    /** The store appears only once it is whole. */
+    private static void fill(Path directory, Consumer<Path> draft) {
         try (Store store = Store.open(directory)) {
             requireEmpty(store, directory);
         }
@@ -99,19 +125,16 @@ public final class Backups {
             Disk.delete(scratch);
             OwnerOnly.restrict(Files.createDirectory(scratch));
             try {
-                Path checkpoint = Files.createDirectory(scratch.resolve("checkpoint"));
-                download.accept(checkpoint);
-                try (Store store = Store.open(scratch.resolve("store"))) {
-                    store.install(checkpoint);
-                    Disk.delete(checkpoint);
-                    replay.accept(store);
-                    store.rewind();
-                }
-                Disk.rename(scratch.resolve("store"), directory);
+                draft.accept(scratch);
+                Disk.rename(draftStoreIn(scratch), directory);
             } finally {
                 Disk.delete(scratch);
             }
         });
+    }
+
+    private static Path draftStoreIn(Path scratch) {
+        return scratch.resolve("store");
     }
 
     /** The index and the time of the last entry that a checkpoint includes, without its commands. */

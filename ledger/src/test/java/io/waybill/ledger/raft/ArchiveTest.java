@@ -297,7 +297,7 @@ class ArchiveTest {
         old.startAll().write("n1", "old");
         old.node("n1").backup(root.resolve("backup"));
         TestCluster restored = cluster(1);
-        RaftLedger.restore(root.resolve("backup"), restored.config("n1"));
+        RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, restored.config("n1"));
         writeAndArchive(restored.startAll(), "n1", "new");
 
         assertThat(drill(null).rows).contains("old", "new");

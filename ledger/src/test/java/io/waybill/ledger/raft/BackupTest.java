@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.UnavailableException;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.Store;
 import java.io.IOException;
@@ -32,7 +33,8 @@ class BackupTest {
             old.node("n1").backup(backup);
         }
         try (TestCluster cluster = new TestCluster(root.resolve("new"), 3)) {
-            cluster.founders.forEach(node -> RaftLedger.restore(backup, cluster.config(node.id())));
+            // As drills, since a later restore would fence an earlier one before their nodes could meet.
+            cluster.founders.forEach(node -> RaftLedger.restore(backup, Fencing.NONE, cluster.config(node.id())));
             cluster.founders.forEach(node -> cluster.startOrHalt(node.id()));
             await().untilAsserted(() ->
                     assertThat(cluster.halts.values()).anyMatch(why -> why.contains("belong to another")));
@@ -80,7 +82,7 @@ class BackupTest {
             assertThat(Backups.caveat(root.resolve("running"))).contains("from node n3 alone");
         }
         try (TestCluster cluster = new TestCluster(root.resolve("new"), 1)) {
-            RaftLedger.restore(root.resolve("running"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("running"), Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(cluster.startAll().has("n1", "kept")).isTrue();
             assertThat(cluster.has("n1", "lost0")).isFalse();
         }
@@ -123,11 +125,11 @@ class BackupTest {
             RaftLedger.salvage(old.config(deposed), root.resolve("unnoted"));
         }
         try (TestCluster cluster = new TestCluster(root.resolve("unsure"), 1)) {
-            RaftLedger.restore(root.resolve("unnoted"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("unnoted"), Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(cluster.startAll().has("n1", "kept")).isTrue();
         }
         try (TestCluster cluster = new TestCluster(root.resolve("new"), 1)) {
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(cluster.startAll().has("n1", "kept")).isTrue();
             assertThat(cluster.has("n1", "dropped")).isFalse();
         }

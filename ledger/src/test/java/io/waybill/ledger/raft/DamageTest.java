@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.fail;
 
 import com.google.common.io.MoreFiles;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.store.Backups;
 import io.waybill.ledger.store.CheckpointCheck;
 import io.waybill.ledger.store.Commands;
@@ -49,7 +50,9 @@ class DamageTest extends DamagedDisks {
         }
         try (TestCluster cluster = new TestCluster(root.resolve("restored"), 3)) {
             RaftLedger.restore(
-                    root.resolve("backup"), cluster.config("n1")); // so that an empty node needs a checkpoint
+                    root.resolve("backup"),
+                    Fencing.IF_STOPPED,
+                    cluster.config("n1")); // so that an empty node needs a checkpoint
             cluster.startAll().node("n1").membership().moveLeader("n1");
             cluster.write("n3", "row");
             cluster.crash("n2");

@@ -6,6 +6,7 @@ import static io.waybill.ledger.raft.TestCluster.delete;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -156,7 +157,7 @@ class DiskGuardTest extends ForgetfulDisks {
         cluster.crash("n1");
         RaftLedger.salvage(cluster.config("n1"), root.resolve("saved"));
         delete(cluster.directory("n1"));
-        RaftLedger.restore(root.resolve("saved"), cluster.config("n1"));
+        RaftLedger.restore(root.resolve("saved"), Fencing.IF_STOPPED, cluster.config("n1"));
         assertThat(cluster.startAll().has("n1", "acknowledged")).isTrue();
     }
 

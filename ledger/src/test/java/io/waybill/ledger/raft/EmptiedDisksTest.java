@@ -4,6 +4,7 @@ import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.delete;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -40,7 +41,7 @@ class EmptiedDisksTest extends ForgetfulDisks {
         emptyTwoBesideTheSurvivor();
         RaftLedger.salvage(cluster.config("n3"), root.resolve("saved"));
         delete(cluster.directory("n3"));
-        RaftLedger.restore(root.resolve("saved"), cluster.config("n3"));
+        RaftLedger.restore(root.resolve("saved"), Fencing.IF_STOPPED, cluster.config("n3"));
 
         assertThat(cluster.startAll().has("n1", "acknowledged")).isTrue();
         assertThat(cluster.halts).isEmpty();

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,7 +24,10 @@ class ForeignMarksTest {
     private final TestCluster.MemoryMarks marks = new TestCluster.MemoryMarks();
     private final List<String> halts = new ArrayList<>();
     private final ManualClock clock = new ManualClock();
-    private final TakeoverFence fence = fenceOf(OWN, halts::add);
+    private final Member self = new Member("n1", "127.0.0.1", 1, 2);
+    private final RaftConfig config = new RaftConfig(self, List.of(self), Path.of("unused"), marks).clock(clock);
+    private final TakeoverFence fence = new TakeoverFence(config, () -> OWN, halts::add);
+    private final Epochs epochs = new Epochs(config);
 
     @Test
     void aPageIsNoTakeover() {
@@ -70,7 +72,7 @@ class ForeignMarksTest {
         fence.look();
         fence.requireNotReplaced();
 
-        fenceOf(8, _ -> {}).shutOthersOut(true);
+        var _ = epochs.claim(8, List.of());
 
         assertThatThrownBy(fence::requireNotReplaced).isInstanceOf(UnavailableException.class);
         assertThat(halts).hasSize(1);
@@ -89,7 +91,7 @@ class ForeignMarksTest {
     @Test
     void aLateWriteOfAnEarlierTakeoverBringsNoReplacedClusterBack() {
         marks.write(DataDirectory.name(OWN) + "/n1", new byte[1]);
-        fenceOf(8, _ -> {}).shutOthersOut(true);
+        var _ = epochs.claim(8, List.of());
         marks.write(HOLDER, Longs.toByteArray(OWN));
 
         fence.look();
@@ -100,11 +102,19 @@ class ForeignMarksTest {
 
     @Test
     void aSuccessorIsFoundUnderALocationThatNoLongerComesFirst() {
-        fenceOf(8, _ -> {}).replace(DataDirectory.name(OWN));
+        var _ = epochs.claim(8, List.of(DataDirectory.name(OWN)));
         marks.moveToASecondLocation();
 
-        assertThat(fence.isReplaced(DataDirectory.name(OWN))).isTrue();
-        assertThat(fence.successorsOf(DataDirectory.name(OWN))).containsExactly(DataDirectory.name(8));
+        assertThat(epochs.isReplaced(DataDirectory.name(OWN))).isTrue();
+        assertThat(epochs.successorsOf(DataDirectory.name(OWN))).containsExactly(DataDirectory.name(8));
+    }
+
+    @Test
+    void aPageIsNoEndOfAnEpoch() {
+        Epoch epoch = epochs.claim(OWN, List.of()).epoch();
+        marks.write("epochs/ended/0000000001-" + DataDirectory.name(OWN), PAGE);
+
+        assertThatThrownBy(() -> epochs.hasEnded(epoch)).isInstanceOf(IllegalStateException.class);
     }
 
     @Test
@@ -114,11 +124,5 @@ class ForeignMarksTest {
             assertThatThrownBy(() -> new TermEnds(marks, directory, null).of(1))
                     .isInstanceOf(IllegalStateException.class);
         }
-    }
-
-    private TakeoverFence fenceOf(long cluster, Consumer<String> halt) {
-        Member self = new Member("n1", "127.0.0.1", 1, 2);
-        RaftConfig config = new RaftConfig(self, List.of(self), Path.of("unused"), marks).clock(clock);
-        return new TakeoverFence(config, () -> cluster, halt);
     }
 }

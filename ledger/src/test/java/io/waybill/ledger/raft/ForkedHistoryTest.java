@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.store.Backups;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -73,7 +74,7 @@ class ForkedHistoryTest extends ForgetfulDisks {
         RaftLedger.salvage(cluster.config("n2"), root.resolve("salvaged"));
         assertThat(Backups.caveat(root.resolve("salvaged"))).contains("its cluster has lost");
         try (TestCluster drill = new TestCluster(root.resolve("drill"), 1)) {
-            RaftLedger.restore(root.resolve("salvaged"), drill.config("n1"));
+            RaftLedger.restore(root.resolve("salvaged"), Fencing.IF_STOPPED, drill.config("n1"));
             assertThat(drill.startAll().has("n1", "acknowledged")).isTrue();
         }
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +35,7 @@ class RestoredKeysTest {
             old.node("n1").propose(lost).join();
         }
         try (TestCluster cluster = new TestCluster(root.resolve("new"), 3, time)) {
-            RaftLedger.restore(backup, cluster.config("n2"));
+            RaftLedger.restore(backup, Fencing.IF_STOPPED, cluster.config("n2"));
             assertThat(cluster.startAll().has("n1", "row")).isTrue();
             assertThat(cluster.node("n3").propose(saved).join()).isInstanceOf(Verdict.Duplicate.class);
             assertThat(cluster.node("n3").propose(lost).join()).isEqualTo(new Verdict.Expired());
@@ -42,7 +43,8 @@ class RestoredKeysTest {
             cluster.assertReplicasAgree();
 
             cluster.crash("n2");
-            assertThatIllegalStateException().isThrownBy(() -> RaftLedger.restore(backup, cluster.config("n2")));
+            assertThatIllegalStateException()
+                    .isThrownBy(() -> RaftLedger.restore(backup, Fencing.IF_STOPPED, cluster.config("n2")));
         }
     }
 
@@ -61,7 +63,7 @@ class RestoredKeysTest {
             cluster.marks.stored.putAll(old.marks.stored);
 
             cluster.clockOffsets.put("n2", Duration.ofDays(2));
-            RaftLedger.restore(backup, cluster.config("n2"));
+            RaftLedger.restore(backup, Fencing.IF_STOPPED, cluster.config("n2"));
             RaftLedger node = cluster.startAll().node("n1");
 
             assertThat(node.propose(saved).join()).isInstanceOf(Verdict.Duplicate.class);
@@ -84,7 +86,7 @@ class RestoredKeysTest {
             lost.stream().map(old.node("n1")::propose).toList().forEach(CompletableFuture::join);
             cluster.marks.stored.putAll(old.marks.stored);
 
-            RaftLedger.restore(backup, cluster.config("n1"));
+            RaftLedger.restore(backup, Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(lost.stream().map(cluster.startAll().node("n1")::propose).toList())
                     .allMatch(verdict -> verdict.join().equals(new Verdict.Expired()));
         }
@@ -99,7 +101,7 @@ class RestoredKeysTest {
             old.node("n1").propose(lost).join();
             cluster.marks.further.add(old.marks);
 
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(cluster.startAll().node("n1").propose(lost).join()).isEqualTo(new Verdict.Expired());
         }
     }
@@ -118,7 +120,7 @@ class RestoredKeysTest {
             await().until(() -> !old.marks.list("early-keys/").isEmpty());
             cluster.marks.stored.putAll(old.marks.stored);
 
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
             assertThat(cluster.startAll().node("n1").propose(lost).join()).isEqualTo(new Verdict.Expired());
         }
     }

@@ -11,6 +11,7 @@ import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.raft.flow.Reads;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.nio.file.Path;
@@ -33,7 +34,8 @@ class TakeoverTest {
         for (int generation = 0; generation < 3; generation++) {
             try (TestCluster cluster = new TestCluster(root.resolve("cluster" + generation), 1, time)) {
                 if (generation > 0) {
-                    RaftLedger.restore(root.resolve("backup" + (generation - 1)), cluster.config("n1"));
+                    RaftLedger.restore(
+                            root.resolve("backup" + (generation - 1)), Fencing.IF_STOPPED, cluster.config("n1"));
                 }
                 RaftLedger node = cluster.startAll().node("n1");
                 boolean restored = generation > 0;
@@ -75,12 +77,10 @@ class TakeoverTest {
             old.awaitMarkOf("n1");
             old.node("n1").backup(root.resolve("backup"));
             cluster.marks.further.add(old.marks);
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
-            RaftLedger restored = cluster.startAll().node("n1");
-            restored.takeOver(true);
+            RaftLedger.restore(root.resolve("backup"), Fencing.EVEN_IF_RUNNING, cluster.config("n1"));
 
             await().untilAsserted(() -> assertThat(old.halts.get("n1")).contains("replaced"));
-            cluster.write("n1", "later");
+            cluster.startAll().write("n1", "later");
         }
     }
 
@@ -151,8 +151,6 @@ class TakeoverTest {
             old.awaitMarkOf("n1");
             old.node("n1").backup(root.resolve("backup"));
             cluster.marks.stored.putAll(old.marks.stored);
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
-            RaftLedger restored = cluster.startAll().node("n1");
             // It reaches storage until the last moment, and a second location throughout.
             old.marks.further.add(new TestCluster.MemoryMarks());
             cluster.marks.beforeWrite = name -> {
@@ -161,7 +159,7 @@ class TakeoverTest {
                 }
             };
 
-            restored.takeOver(true);
+            RaftLedger.restore(root.resolve("backup"), Fencing.EVEN_IF_RUNNING, cluster.config("n1"));
 
             assertThat(old.node("n1").status().problem()).contains("cannot reach storage");
             assertThatThrownBy(() -> time.hurry(old.node("n1").sync())).hasCauseInstanceOf(UnavailableException.class);
@@ -196,7 +194,7 @@ class TakeoverTest {
             live.node("n1").backup(root.resolve("backup"));
             live.awaitMarkOf("n1");
             drill.marks.further.add(live.marks);
-            RaftLedger.restore(root.resolve("backup"), drill.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.NONE, drill.config("n1"));
             RaftLedger node = drill.startAll().node("n1");
             String mark =
                     DataDirectory.name(Long.parseUnsignedLong(live.node("n1").cluster(), 16)) + "/n1";
@@ -224,7 +222,7 @@ class TakeoverTest {
                 TestCluster drill = new TestCluster(root.resolve("drill"), 1, time)) {
             takeOverFrom(old, cluster);
             drill.marks.stored.putAll(cluster.marks.stored);
-            RaftLedger.restore(root.resolve("backup"), drill.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.NONE, drill.config("n1"));
             drill.startAll().write("n1", "drilled");
             assertThat(drill.node("n1").mayDeleteFiles()).isFalse();
         }
@@ -236,7 +234,7 @@ class TakeoverTest {
         old.awaitMarkOf("n1");
         old.node("n1").backup(root.resolve("backup"));
         cluster.marks.stored.putAll(old.marks.stored);
-        RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+        RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
         cluster.startAll().node("n1").takeOver(false);
     }
 }

@@ -53,7 +53,7 @@ public final class TestCluster implements AutoCloseable {
     private final Set<List<String>> blocked = ConcurrentHashMap.newKeySet();
 
     public static final class MemoryMarks implements MarkStore {
-        final Map<String, byte[]> stored = new ConcurrentHashMap<>();
+        final Map<String, byte[]> stored;
         final Set<String> lowered = ConcurrentHashMap.newKeySet();
         final Set<String> refusedReads = ConcurrentHashMap.newKeySet();
         final List<MarkStore> further = new CopyOnWriteArrayList<>();
@@ -72,6 +72,11 @@ public final class TestCluster implements AutoCloseable {
         }
 
         MemoryMarks(InstantSource time) {
+            this(time, new ConcurrentHashMap<>());
+        }
+
+        MemoryMarks(InstantSource time, Map<String, byte[]> stored) {
+            this.stored = stored;
             this.time = time;
         }
 
@@ -151,9 +156,14 @@ public final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(Path root, int voters, TestTime time) {
+        this(root, voters, time, new ConcurrentHashMap<>());
+    }
+
+    /** @param storage what its mark store holds, which other clusters may share */
+    TestCluster(Path root, int voters, TestTime time, Map<String, byte[]> storage) {
         this.root = root;
         this.time = time;
-        this.marks = new MemoryMarks(time);
+        this.marks = new MemoryMarks(time, storage);
         this.founders =
                 IntStream.rangeClosed(1, voters).mapToObj(i -> member("n" + i)).toList();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Maps;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Verdict;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -23,7 +24,7 @@ class UndoneTakeoverTest {
             old.awaitMarkOf("n1");
             old.crash("n1", "n2", "n3");
             successor.marks.stored.putAll(old.marks.stored);
-            RaftLedger.restore(root.resolve("backup"), successor.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, successor.config("n1"));
             successor.startAll().node("n1").takeOver(false);
             Command lost = TestCluster.claim(1, time.instant());
             assertThat(successor.node("n1").propose(lost).join()).isEqualTo(new Verdict.Applied());
@@ -35,7 +36,9 @@ class UndoneTakeoverTest {
                     .toList();
 
             assertThat(resends).map(CompletableFuture::join).containsOnly(new Verdict.Expired());
-            old.awaitReady().node("n2").takeOver(false);
+            assertThat(old.awaitReady().ids()).allMatch(id -> old.node(id).isDrill());
+            old.node("n2").takeOver(false);
+            assertThat(old.ids()).noneMatch(id -> old.node(id).isDrill());
             assertThat(old.node("n3")
                             .propose(TestCluster.claim(2, time.instant()))
                             .join())

@@ -5,9 +5,11 @@ import static io.waybill.ledger.raft.TestCluster.await;
 import static io.waybill.ledger.raft.TestCluster.copy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +32,7 @@ class VersionedBucketTest extends ForgetfulDisks {
     }
 
     @Test
-    void aTakeoverListsNoFolderInWhichMarksAreDeleted() {
+    void aRestoreAndItsTakeoverListNoFolderInWhichMarksAreDeleted() {
         cluster = new TestCluster(root.resolve("new"), 1);
         try (TestCluster old = new TestCluster(root.resolve("old"), 1, cluster.time).startAll()) {
             old.write("n1", "row");
@@ -38,11 +40,14 @@ class VersionedBucketTest extends ForgetfulDisks {
             old.node("n1").backup(root.resolve("backup"));
             cluster.marks.stored.putAll(old.marks.stored);
         }
-        RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
-        cluster.startAll().write("n1", "later");
-        cluster.marks.beforeList = prefix -> checkState(Stream.of("pledges/", "notes/", "closings/")
+        Consumer<String> sparingDeletedMarks = prefix -> checkState(Stream.of("pledges/", "notes/", "closings/")
                 .noneMatch(folder -> folder.startsWith(prefix) || prefix.startsWith(folder)));
 
+        cluster.marks.beforeList = sparingDeletedMarks;
+        RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
+        cluster.marks.beforeList = _ -> {};
+        cluster.startAll().write("n1", "later");
+        cluster.marks.beforeList = sparingDeletedMarks;
         cluster.node("n1").takeOver(false);
 
         assertThat(cluster.marks.list("replaced/")).hasSize(1);

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.google.common.reflect.Reflection;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
+import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -175,7 +176,7 @@ class WrongClocksTest {
         }
         try (TestCluster cluster = new TestCluster(root.resolve("new"), 1)) {
             cluster.clockOffsets.put("n1", Duration.ofDays(2));
-            RaftLedger.restore(root.resolve("backup"), cluster.config("n1"));
+            RaftLedger.restore(root.resolve("backup"), Fencing.IF_STOPPED, cluster.config("n1"));
             RaftLedger node = cluster.start("n1");
             await().until(() -> Connection.clockOf(node).isSet());
             await().during(Duration.ofSeconds(1))

@@ -65,10 +65,7 @@ public final class ClusterApi {
                 Route.admin("GET /v1/admin/status", _ -> status()),
                 Route.admin("GET /v1/admin/hashes", _ -> JsonUtil.mapper().valueToTree(ledger.replicaHashes())),
                 Route.admin("POST /v1/admin/backups", call -> backUp(call.field("name"))),
-                change(
-                        "POST /v1/admin/takeover",
-                        call -> ledger.takeOver(call.body().length > 0
-                                && call.json().path("halt-running").asBoolean())),
+                change("POST /v1/admin/takeover", this::takeOver),
                 change("POST " + TRUST_DISK, _ -> ledger.trustDisk()),
                 change("POST /v1/admin/leader", call -> ledger.membership().moveLeader(call.field("id"))),
                 change("POST /v1/admin/members", call -> ledger.membership().add(member(call))),
@@ -116,6 +113,16 @@ public final class ClusterApi {
                                 : "This node is catching up or stopping");
     }
 
+    private void takeOver(Call call) {
+        JsonNode options = call.body().length > 0 ? call.json() : object();
+        boolean haltRunning = options.path("halt-running").asBoolean();
+        if (options.path("keep-files").asBoolean()) {
+            ledger.claimEpoch(haltRunning);
+        } else {
+            ledger.takeOver(haltRunning);
+        }
+    }
+
     private Reply readiness(Call call) {
         Integer leastWeight = Ints.tryParse(call.query().getOrDefault("min-weight", "0"));
         if (leastWeight == null || leastWeight < 0 || leastWeight > Ownership.FULL_WEIGHT) {
@@ -156,6 +163,8 @@ public final class ClusterApi {
                 .put("pending", status.pending())
                 .put("vouching", ledger.isVouching())
                 .putPOJO("tables-outside-warehouse", health.tablesWith(Finding.OUTSIDE_WAREHOUSE))
+                .put("epoch", ledger.epoch().number())
+                .put("drill", ledger.epoch().isDrill())
                 .put("ready", status.ready())
                 .put("problem", status.problem());
     }

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.hash.HashCode;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.waybill.catalog.Drills;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.keys.Outcome;
@@ -237,6 +238,9 @@ record RuleEditor(Ledger ledger, RuleBook rules, long roomForGrants) {
      * depends on nothing that its target can keep changing. The key makes each change apply once.
      */
     private void change(Function<Rules, List<Condition.StartsWith>> allowance, Function<Transaction, Effect> edit) {
+        if (ledger.isDrill()) { // Its notices would take the same access away in every cluster that is restored later.
+            throw new Rejection(Problem.CANNOT_TELL, Drills.refusal().reason());
+        }
         for (int tries = 0; tries < MAX_TRIES; tries++) {
             var basis = allowance.apply(rules.current().join());
             Ticket ticket = new Ticket(Keys.mint(ledger.now(), Platform.system().random()), 0, basis);

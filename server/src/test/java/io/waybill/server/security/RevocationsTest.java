@@ -8,11 +8,13 @@ import com.google.common.reflect.Reflection;
 import io.waybill.catalog.Principal;
 import io.waybill.ledger.Command;
 import io.waybill.ledger.Edit;
+import io.waybill.ledger.ForwardingLedger;
 import io.waybill.ledger.Gap;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Takeover;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.memory.MemoryLedger;
+import io.waybill.server.http.Rejection;
 import io.waybill.server.security.Grant.Level;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,6 +118,25 @@ class RevocationsTest {
 
         assertThatThrownBy(() -> grant("etl", Level.NONE)).isInstanceOf(UnavailableException.class);
         assertThat(book.current().join().grants()).isEmpty();
+    }
+
+    @Test
+    void aDrillLeavesNoNoticeThatALaterRestoreWouldRepeat() {
+        addWriter("etl");
+        List<Edit> backup = backUp();
+        Ledger drill = new ForwardingLedger(ledger) {
+            @Override
+            public boolean isDrill() {
+                return true;
+            }
+        };
+
+        assertThatThrownBy(() -> new RuleEditor(drill, book).remove(ADMIN, "etl"))
+                .isInstanceOfSatisfying(
+                        Rejection.class, it -> assertThat(it.reply().status()).isEqualTo(422));
+
+        restore(backup);
+        assertThat(book.current().join().accounts()).containsOnlyKeys("etl");
     }
 
     @Test

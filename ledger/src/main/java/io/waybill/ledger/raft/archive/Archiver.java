@@ -10,6 +10,7 @@ import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Standstills;
 import io.waybill.ledger.Takeover;
+import io.waybill.ledger.raft.Epoch;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.ledger.raft.Member;
 import io.waybill.ledger.raft.RaftConfig;
@@ -165,7 +166,8 @@ public final class Archiver implements AutoCloseable {
     /** A drill ships nothing unless it takes over, so that it leaves nothing to be restored by mistake. */
     private boolean isOn() {
         return config.archive() != null
-                && (!directory.isDrill() || Takeover.isRecorded(store.rows(), store.restoredAtMillis()));
+                && (!directory.isDrill()
+                        || !Epoch.of(directory.cluster(), store).isDrill());
     }
 
     private void hear(String from, Progress progress) {

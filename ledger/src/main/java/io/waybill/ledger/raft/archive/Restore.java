@@ -101,10 +101,10 @@ public final class Restore {
     }
 
     /**
-     * @param fence stops the old cluster. It runs once the archive has proved sound, so a refused restore harms nobody,
-     *     and before the store appears. What that cluster shipped meanwhile is restored too.
+     * @param fence stops the old clusters, given the rows so far and the ids of those that the archive shows. It runs once
+     *     the archive has proved sound, and before the store appears. What was shipped meanwhile is restored too.
      */
-    public void into(Path directory, Runnable fence, Observer observer) {
+    public void into(Path directory, BiConsumer<Rows, List<String>> fence, Observer observer) {
         Backups.restore(directory, this::download, store -> {
             replay(store);
             requireServedThen(store);
@@ -112,7 +112,7 @@ public final class Restore {
             if (!isDrill) {
                 DeletionMarks.requireFilesKept(marks, store, pointMillis());
             }
-            fence.run();
+            fence.accept(store.rows(), Lists.asList(cluster(), successors.toArray(String[]::new)));
             chain = chain.renewed(untilMillis, archive, marks);
             replay(store);
             showDropped(store.appliedIndex(), observer);

@@ -14,13 +14,13 @@ import org.jspecify.annotations.Nullable;
 public record RestoreRequest(
         @Nullable String cluster, @Nullable Instant until, Fencing fencing, Consumer<String> progress) {
 
-    /** What becomes of the cluster that wrote the archive. */
+    /** What becomes of the other clusters that have used the warehouse, in a restore of any kind. */
     public enum Fencing {
-        /** It can never start again. The restore is refused if it still runs. */
+        /** They cannot start again. The restore is refused if one still runs. */
         IF_STOPPED,
-        /** It halts if it runs, and can never start again. */
+        /** They halt if they run, and cannot start again. */
         EVEN_IF_RUNNING,
-        /** It is left alone, as in a drill. */
+        /** They are left alone, and the new cluster is a drill. */
         NONE
     }
 }

@@ -1,6 +1,5 @@
 package io.waybill.ledger.raft.guard;
 
-import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.raft.MarkStore;
 import java.util.List;
 import java.util.function.Predicate;
@@ -24,11 +23,6 @@ public final class MarkListing {
         List<String> found = under(location, IntStream.range(0, 256).mapToObj("%02x"::formatted));
         // A file system lists only whole folders, and so has shown nothing. It keeps no deleted files either.
         return found.isEmpty() ? under(location, Stream.of("")) : found;
-    }
-
-    /** The highest mark that a commit has waited for on a node, which is found by name. A background mark may lag behind it. */
-    public static LogId commitMarkIn(MarkStore location, String owner) {
-        return CommitMarks.read(location, owner).highest();
     }
 
     private static List<String> under(MarkStore location, Stream<String> prefixes) {
