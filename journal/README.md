@@ -68,6 +68,8 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Expiry that nothing holds up](expiry.md)
 - [An expiry in a stock transaction](expiry-in-a-transaction.md)
 - [The window, second build](window.md)
+- [Properties that are shown and never stored](shown-properties.md)
+- [Only an admin loosens a table's protection](protection.md)
 - [A transaction that compacts its own files](self-compaction.md)
 - [One rule keeps deletes with the files that stay](deletes-stay-with-their-files.md)
 - [A placeholder for the history that a window hides](placeholder-snapshot.md)

@@ -32,7 +32,9 @@ public record Clearance(
     /** What must be true of a change for a lesser grant to allow it. These names go between nodes. */
     public enum Proviso {
         ONLY_APPENDS,
-        IS_CREATOR
+        IS_CREATOR,
+        /** That of a writer who is no admin. The others imply it. */
+        KEEPS_PROTECTION
     }
 
     public Clearance(
@@ -52,6 +54,12 @@ public record Clearance(
     public boolean demands(Proviso proviso, TableIdentifier name) {
         return !provisos.isEmpty()
                 && provisos.get(pathOf(List.of(name.namespace().levels()), name.name())) == proviso;
+    }
+
+    /** For a table that a standard commit, a create or a rename names. */
+    public boolean administers(TableIdentifier name) {
+        return provisos.isEmpty()
+                || !provisos.containsKey(pathOf(List.of(name.namespace().levels()), name.name()));
     }
 
     public boolean shows(String name) {

@@ -100,7 +100,12 @@ public final class Inherited {
 
     /** The table's own value, or else the inherited one. */
     public @Nullable String get(Definition table, String property) {
-        String own = table.metadata().properties().get(property);
-        return own != null ? own : get(property);
+        return get(table.metadata().properties(), property);
+    }
+
+    @Nullable
+    String get(Map<String, String> own, String property) {
+        String value = own.get(property);
+        return value != null ? value : get(property);
     }
 }

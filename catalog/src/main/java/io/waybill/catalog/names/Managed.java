@@ -22,6 +22,13 @@ public record Managed(Rows rows, Inherited inherited) {
      * that only this catalog serves. See journal/collector-design.md.
      */
     public static final String PROPERTY = "waybill.managed";
+
+    /**
+     * Lets a table's files go while the catalog cannot read another table. It is off by default, since that table may name
+     * them. Turn it on beside encrypted tables that keep to their own files. See journal/collector-design.md.
+     */
+    public static final String BESIDE_UNREADABLE = "waybill.managed.beside-unreadable.enabled";
+
     /** What clients are told of a table whose files only the catalog deletes. */
     public static final Map<String, String> CLIENT_CONFIG = Map.of("s3.delete-enabled", "false");
 
@@ -44,7 +51,7 @@ public record Managed(Rows rows, Inherited inherited) {
         return table != null && collects(table.properties());
     }
 
-    private boolean collects(Map<String, String> own) {
+    boolean collects(Map<String, String> own) {
         return Boolean.parseBoolean(own.containsKey(PROPERTY) ? own.get(PROPERTY) : inherited.get(PROPERTY))
                 && PropertyUtil.propertyAsBoolean(own, GC_ENABLED, true);
     }
@@ -89,8 +96,12 @@ public record Managed(Rows rows, Inherited inherited) {
 
     /** Whether the catalog expires a table's snapshots, or will once its retention no longer waits. */
     public boolean expires(Definition table) {
-        String enabled = inherited.get(table, Retention.ENABLED);
-        return Boolean.parseBoolean(enabled != null ? enabled : inherited.get(table, PROPERTY));
+        return expires(table.metadata().properties());
+    }
+
+    boolean expires(Map<String, String> own) {
+        String enabled = inherited.get(own, Retention.ENABLED);
+        return Boolean.parseBoolean(enabled != null ? enabled : inherited.get(own, PROPERTY));
     }
 
     /** Whether a table asks for a retention itself, which a pause from above or the cluster's format may only put off. */

@@ -46,6 +46,7 @@ public final class TableNames {
         TableIdentifier to = Refusal.ifInvalid(() -> TableIdentifierParser.fromJson(JsonUtil.get("destination", body)));
         Names.requireNamespace(transaction, to.namespace());
         long tableId = require(transaction, from, caller);
+        Protection.checkRename(transaction, caller, from, to, tableId);
         Names.move(transaction, from, to, Names.tableRow(tableId));
         new FormerName(from, nowMillis, tableId).record(transaction);
         new Changed(tableId, to).record(transaction);

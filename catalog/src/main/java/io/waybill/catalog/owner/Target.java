@@ -17,6 +17,7 @@ import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Overlaps;
 import io.waybill.catalog.names.Predecessors;
+import io.waybill.catalog.names.Protection;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
@@ -288,6 +289,7 @@ final class Target {
         }
         Definition before = draft.isNew() ? null : draft.definition();
         change().applyTo(draft, uploads);
+        Protection.checkCommit(transaction, caller, name, before, draft);
         if (creates() && namedId != null) {
             overlaps.vacate(namedId);
         }

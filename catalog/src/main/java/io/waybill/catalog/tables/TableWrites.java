@@ -20,6 +20,7 @@ import io.waybill.catalog.names.Homes;
 import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.names.Overlaps;
+import io.waybill.catalog.names.Protection;
 import io.waybill.catalog.names.Uuids;
 import io.waybill.catalog.owner.Commit;
 import io.waybill.catalog.owner.Departure;
@@ -201,6 +202,7 @@ public final class TableWrites {
             }
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
+            Protection.checkCreate(transaction, request.caller(), name, metadata.properties());
             new Overlaps(transaction, !request.caller().confined())
                     .place(name.namespace(), -1, null, Definition.Placement.of(metadata));
             if (!request.caller().principal().isAnonymous()) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
+import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.Names;
 import io.waybill.catalog.owner.Pipeline;
 import io.waybill.ledger.Ledger;
@@ -88,7 +89,7 @@ public final class CollectionReport {
                     other.file());
         }
         return "The catalog cannot read another table, which may name these files. This node's log names it. If none does, set "
-                + Collector.BESIDE_UNREADABLE + "=true";
+                + Managed.BESIDE_UNREADABLE + "=true";
     }
 
     private void addFiles(ObjectNode report, Collector.Subject subject, boolean withOrphans) {

@@ -42,12 +42,6 @@ import org.slf4j.LoggerFactory;
  * since its expiry was sighted, unless a backup or a restore point has it.
  */
 public final class Collector {
-    /**
-     * Lets a table's files go while the catalog cannot read another table. It is off by default, since that table may name
-     * them. Turn it on beside encrypted tables that keep to their own files. See journal/collector-design.md.
-     */
-    static final String BESIDE_UNREADABLE = "waybill.managed.beside-unreadable.enabled";
-
     /** A table is visited so many times in its grace. Each visit that finds a new expiry writes a row. */
     private static final int VISITS_PER_GRACE = 12;
 
@@ -270,7 +264,7 @@ public final class Collector {
         Subject subject = find(named);
         return subject != null && CheckRow.isChecked(ledger, named.tableId())
                 ? deleter.collectableDirectories(
-                        subject.table, Boolean.parseBoolean(subject.property(BESIDE_UNREADABLE)))
+                        subject.table, Boolean.parseBoolean(subject.property(Managed.BESIDE_UNREADABLE)))
                 : null;
     }
 

@@ -157,6 +157,15 @@ public final class TableCommands {
         remote.report(report, String.join("\n", lines));
     }
 
+    @Command(name = "retire-sink", description = "Let the history go that a stopped Kafka Connect sink holds.")
+    void retireSink(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Parameters(paramLabel = "CONTROL_TOPIC.GROUP") String sink) {
+        long expired = RetiredSink.retire(remote.client(), table, sink);
+        remote.done("Expired the sink's last snapshot, " + expired + ". Do not start the sink again.");
+    }
+
     @Command(description = "Bring back a table that was dropped in the last 24 hours.")
     void undrop(@Mixin Remote remote, @Parameters(paramLabel = TABLE) String table) {
         remote.client().post(Names.tablePath(table) + "/undrop", Map.of());

@@ -97,6 +97,7 @@ class ManagedOnMinioTest {
     static void start() throws IOException {
         site = KeylessSite.start("sts");
         credential = site.team("team");
+        site.grant("team", "admin", "team"); // Some of its tables opt out.
         site.admin().post("/v1/namespaces/team/properties", Map.of("updates", Map.of("waybill.managed", "true")));
         storage.initialize(site.minio().clientProperties());
         Map<String, String> properties =

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -101,6 +102,33 @@ class LookingInTest {
                 .getFirst();
         assertThat(pallets.path("commits").asInt()).isEqualTo(2);
         assertThat(pallets.path("replays").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void aRetiredSinkNoLongerHoldsTheHistoryOfATableThatEnginesCannotExpire() {
+        Table table = catalog.buildTable(TableIdentifier.of(DEPOT, "sunk"), SCHEMA)
+                .withProperty("waybill.managed", "true")
+                .create();
+        for (String offsets : List.of("{\"0\":1}", "{\"0\":2}")) {
+            table.newAppend()
+                    .set("kafka.connect.offsets.control.orders", offsets)
+                    .commit();
+        }
+        long last = table.currentSnapshot().snapshotId();
+        assertThat(operator.run("table", "retire-sink", "depot.sunk", "control.orders")
+                        .error())
+                .contains("snapshot of main");
+        table.newAppend().commit();
+
+        assertThat(operator.run("table", "retire-sink", "depot.sunk", "orders").error())
+                .contains("[control.orders]");
+        assertThat(operator.run("table", "retire-sink", "depot.sunk", "control.orders")
+                        .output())
+                .contains("" + last);
+
+        table.refresh();
+        assertThat(table.snapshots()).hasSize(2).noneMatch(it -> it.snapshotId() == last);
+        catalog.dropTable(TableIdentifier.of(DEPOT, "sunk"));
     }
 
     @Test

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -161,6 +163,43 @@ class GroupsAndCreatorsTest {
         grant(team, "write");
         try (RESTCatalog later = open(namesake)) {
             assertNotCreator(() -> later.dropTable(name("own")));
+        }
+    }
+
+    @Test
+    void onlyAnAdminOfATableEndsItsProtectionThroughAnyNode() throws IOException {
+        String elsewhere = team + "_plain";
+        admin.createNamespace(Namespace.of(elsewhere));
+        admin.setProperties(Namespace.of(team), new HashMap<>(Map.of("waybill.managed", "true")));
+        grant(team, "write");
+        cluster.waybill("grant", "set", team, "write", "--namespace", elsewhere);
+        // An escape in its name must not get it past the check.
+        String optOut = """
+                {"requirements": [], "updates": [{"action": "set-\\u0070roperties", "updates": {"waybill.managed": "false"}}]}""";
+
+        for (int node = 0; node < 3; node++) {
+            assertThat(cluster.withToken(token, node).post(path("t"), optOut).status())
+                    .isEqualTo(403);
+        }
+        try (RESTCatalog writer = open(token)) {
+            assertThatThrownBy(() -> writer.buildTable(name("out"), Commit.SCHEMA)
+                            .withProperty("waybill.managed", "false")
+                            .create())
+                    .isInstanceOf(ForbiddenException.class);
+            writer.createTable(name("own"), Commit.SCHEMA);
+            assertThatThrownBy(() -> writer.renameTable(name("own"), TableIdentifier.of(elsewhere, "own")))
+                    .hasMessageContaining("let clients delete its files");
+            writer.buildTable(TableIdentifier.of(elsewhere, "out"), Commit.SCHEMA)
+                    .withProperty("waybill.managed", "false")
+                    .create();
+            assertThatThrownBy(() -> writer.renameTable(TableIdentifier.of(elsewhere, "out"), name("out")))
+                    .hasMessageContaining("let clients delete its files");
+
+            cluster.waybill("grant", "set", team, "admin", "--table", team + ".t");
+            writer.loadTable(name("t"))
+                    .updateProperties()
+                    .set("waybill.managed", "false")
+                    .commit();
         }
     }
 

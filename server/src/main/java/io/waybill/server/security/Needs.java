@@ -51,6 +51,14 @@ final class Needs {
         };
     }
 
+    /** Whether a change for which {@code write} is enough could loosen a table's protection, which only an admin may. */
+    static boolean mayLoosen(Grant need, Operation operation) {
+        return switch (operation) {
+            case COMMIT_TABLE, COMMIT_TRANSACTION, CREATE_TABLE, RENAME_TABLE -> need.level() == WRITE;
+            default -> false;
+        };
+    }
+
     private List<Grant> list() throws IOException {
         List<String> levels = List.of(request.namespace().levels());
         Scope path = new Scope(levels, request.name());

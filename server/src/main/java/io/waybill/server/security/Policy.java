@@ -1,8 +1,10 @@
 package io.waybill.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.primitives.Bytes;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Clearance;
 import io.waybill.catalog.Operation;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** Holds each request to its principal's grants, on the node that received it. */
 record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Service {
     private static final int MAX_TRIES = 5;
+    private static final byte[] PROPERTIES = "properties".getBytes(UTF_8);
 
     @Override
     public CompletableFuture<Reply> handle(Request request) {
@@ -46,10 +49,18 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
         Function<Rules, Request> check = current -> cleared(request, needs, current);
         return rules.check(check).thenCompose(checked -> {
             Clearance clearance = checked.caller().clearance();
-            return clearance.visible() == null && clearance.provisos().isEmpty()
+            return clearance.visible() == null && !mayRefuse(request, clearance)
                     ? completedFuture(checked)
                     : rules.current().thenApply(check);
         });
+    }
+
+    /** Every writer's commit has a proviso, and must not wait for the log because of one that cannot concern it. */
+    private static boolean mayRefuse(Request request, Clearance clearance) {
+        return clearance.provisos().values().stream()
+                .anyMatch(proviso -> proviso != Clearance.Proviso.KEEPS_PROTECTION
+                        || request.operation() == Operation.RENAME_TABLE
+                        || Bytes.indexOf(request.body(), PROPERTIES) >= 0);
     }
 
     /** A read can wait for seconds, so it is checked again: it must not show what came after a revocation. */
@@ -107,7 +118,7 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
                 : reply;
     }
 
-    private static Request cleared(Request request, List<Grant> needs, Rules current) {
+    private Request cleared(Request request, List<Grant> needs, Rules current) {
         Principal principal = request.caller().principal();
         requireNoPartOfTable(request, needs, current);
         boolean confined = !current.allows(principal, Level.ADMIN, Scope.CATALOG);
@@ -116,9 +127,17 @@ record Policy(RuleBook rules, RuleEditor editor, Service catalog) implements Ser
         Map<List<String>, Clearance.Proviso> provisos = new HashMap<>();
         for (Grant need : needs) {
             Needs.Alternative lesser = alternative(request, need, current);
-            used.add(lesser == null ? need : lesser.grant());
+            Grant held = lesser == null ? need : lesser.grant();
+            if (lesser == null && confined && Needs.mayLoosen(need, request.operation())) {
+                if (current.allows(principal, Level.ADMIN, need.scope())) {
+                    held = new Grant(need.principal(), Level.ADMIN, need.scope());
+                } else if (rules.format().holdsWritersToProtection()) {
+                    lesser = new Needs.Alternative(need, Clearance.Proviso.KEEPS_PROTECTION);
+                }
+            }
+            used.add(held);
             if (lesser != null) {
-                provisos.put(
+                provisos.putIfAbsent(
                         Clearance.pathOf(need.scope().namespace(), need.scope().table()), lesser.proviso());
             }
         }

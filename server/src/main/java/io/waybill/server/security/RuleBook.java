@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.waybill.catalog.Principal;
+import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.raft.MarkStore;
 import io.waybill.server.http.Rejection;
@@ -36,11 +37,18 @@ final class RuleBook {
     private volatile Copy copy = new Copy(ONLY_ADMIN, null, System.nanoTime() - MAX_AGE.toNanos());
     private volatile long caughtUpAtNanos = System.nanoTime() - MAX_TIME_ALONE.toNanos();
 
+    private volatile FormatLevel format = FormatLevel.OLDEST_SERVED;
+
     private record Copy(Rules rules, byte @Nullable [] version, long currentAtNanos) {}
 
     RuleBook(Ledger ledger, MarkStore notices) {
         this.ledger = ledger;
         this.revocations = new Revocations(ledger, notices);
+    }
+
+    /** As of the copy. */
+    FormatLevel format() {
+        return format;
     }
 
     Revocations revocations() {
@@ -135,6 +143,7 @@ final class RuleBook {
 
     private synchronized Rules read(long currentAtNanos) {
         copy = ledger.read(rows -> {
+            format = FormatLevel.inForce(rows);
             byte[] version = rows.get(RuleRows.VERSION);
             Rules rules = Arrays.equals(version, copy.version()) ? copy.rules() : RuleRows.read(rows);
             return new Copy(rules, version, currentAtNanos);

@@ -32,7 +32,7 @@ public record Retention(long maxAgeMillis, long minSnapshots) {
                         TableProperties.MIN_SNAPSHOTS_TO_KEEP_DEFAULT));
     }
 
-    Retention of(SnapshotRef branch) {
+    public Retention of(SnapshotRef branch) {
         Integer count = branch.minSnapshotsToKeep();
         return new Retention(
                 requireNonNullElse(branch.maxSnapshotAgeMs(), maxAgeMillis), count == null ? minSnapshots : count);

@@ -1,0 +1,196 @@
+package io.waybill.catalog;
+
+import static io.waybill.catalog.TestCatalog.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Only an admin may loosen what protects a table's files or history, by whatever route. */
+class ProtectionTest {
+    private static final String MANAGED = "waybill.managed=true";
+    private static final Clearance WRITER = new Clearance(
+            List.of(),
+            true,
+            null,
+            true,
+            null,
+            Map.of(
+                    List.of("db", "t"), Clearance.Proviso.KEEPS_PROTECTION,
+                    List.of("db", "new"), Clearance.Proviso.KEEPS_PROTECTION,
+                    List.of("other", "t"), Clearance.Proviso.KEEPS_PROTECTION));
+
+    private final TestCatalog catalog = new TestCatalog();
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            waybill.managed=true                                        | waybill.managed=false
+            waybill.managed=true                                        | gc.enabled=false
+            waybill.managed=true                                        | history.expire.max-snapshot-age-ms=1000
+            waybill.managed=true history.expire.min-snapshots-to-keep=9 | history.expire.min-snapshots-to-keep=8
+            waybill.managed=true                                        | history.expire.max-ref-age-ms=1000
+            waybill.managed=true                                        | waybill.managed.grace-ms=0
+            waybill.managed=true                                        | waybill.managed.orphan-age-ms=86400000
+            waybill.managed=true                                        | waybill.managed.beside-unreadable.enabled=true
+            waybill.managed=true waybill.expire.enabled=false           | waybill.expire.enabled=true
+            waybill.managed=true waybill.expire.enabled=false           | history.expire.max-snapshot-age-ms=1000
+            waybill.expire.enabled=true                                 | waybill.expire.enabled=false
+            gc.enabled=false                                            | gc.enabled=true
+            gc.enabled=false                                            | gc.enabled=yes waybill.expire.enabled=true
+            """)
+    void aWriterCannotCoverANamespacesSettingByAnyRoute(String inherited, String looser) {
+        setOnNamespace(inherited);
+        Table table = catalog.create("t", Map.of());
+        ObjectNode commit = setting(looser);
+
+        assertForbidden(asWriter(Operation.COMMIT_TABLE, commit.toString()));
+        assertForbidden(asWriter(Operation.COMMIT_TRANSACTION, inTransaction(commit)));
+        assertForbidden(asWriter(Operation.CREATE_TABLE, creating(looser).toString()));
+        assertForbidden(asWriter(
+                Operation.CREATE_TABLE,
+                creating(looser).put("stage-create", true).toString()));
+
+        assertThat(catalog.load("t").properties()).isEqualTo(table.properties());
+        assertThat(catalog.send(Operation.COMMIT_TABLE, "t", commit.toString()).status())
+                .isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"waybill.managed", "history.expire.max-snapshot-age-ms"})
+    void norRemoveTheTablesOwn(String property) {
+        Table table = catalog.create("t", parse(MANAGED + " history.expire.max-snapshot-age-ms=9000000000"));
+
+        assertForbidden(commitAsWriter(
+                table, it -> it.updateProperties().remove(property).commit()));
+    }
+
+    @Test
+    void norPassOffAChangeAsAShownProperty() {
+        catalog.create("t", Map.of());
+        setOnNamespace("gc.enabled=false");
+
+        assertForbidden(asWriter(
+                Operation.COMMIT_TABLE,
+                setting("gc.enabled=false waybill.history.partial=true waybill.history.own-gc=true")
+                        .toString()));
+    }
+
+    @Test
+    void norGiveMainAShorterRetentionOfItsOwn() {
+        Table table = catalog.create("t", parse(MANAGED));
+        table.newAppend().commit();
+
+        assertForbidden(commitAsWriter(
+                table, it -> it.manageSnapshots().setMaxSnapshotAgeMs("main", 1).commit()));
+    }
+
+    @Test
+    void norMoveATableOutOfItsProtection() {
+        setOnNamespace(MANAGED);
+        catalog.create("t", Map.of());
+        catalog.send(Operation.CREATE_NAMESPACE, "", "{\"namespace\": [\"other\"]}");
+        String rename = """
+                {"source": {"namespace": ["db"], "name": "t"}, "destination": {"namespace": ["other"], "name": "t"}}""";
+
+        assertForbidden(asWriter(Operation.RENAME_TABLE, rename));
+
+        assertThat(asWriter(Operation.COMMIT_TABLE, setting(MANAGED).toString()).status())
+                .isEqualTo(200);
+        assertThat(asWriter(Operation.RENAME_TABLE, rename).status()).isEqualTo(204);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a=b                         | history.expire.max-snapshot-age-ms=1000 gc.enabled=true
+            a=b                         | waybill.managed=true history.expire.max-snapshot-age-ms=1000
+            waybill.managed=true        | history.expire.max-snapshot-age-ms=9000000000 waybill.managed.grace-ms=7200000
+            waybill.managed=true        | waybill.expire.enabled=false
+            waybill.managed=true        | waybill.history.window=10 write.delete.mode=merge-on-read
+            waybill.expire.enabled=true | waybill.managed=true
+            waybill.expire.enabled=true | gc.enabled=false
+            """)
+    void aWriterMayTightenAndMayDoAsItLikesWhereNothingIsProtected(String inherited, String change) {
+        setOnNamespace(inherited);
+        catalog.create("t", Map.of());
+
+        Reply changed = asWriter(Operation.COMMIT_TABLE, setting(change).toString());
+        Reply created = asWriter(Operation.CREATE_TABLE, creating(change).toString());
+
+        assertThat(changed.status()).as(text(changed)).isEqualTo(200);
+        assertThat(created.status()).as(text(created)).isEqualTo(200);
+    }
+
+    @Test
+    void aWriterMayWriteBackWhatItWasShown() {
+        setOnNamespace(MANAGED);
+        Table table = catalog.create("t", Map.of());
+
+        Reply reply =
+                asWriter(Operation.COMMIT_TABLE, setting(table.properties()).toString());
+
+        assertThat(reply.status()).as(text(reply)).isEqualTo(200);
+    }
+
+    private Reply commitAsWriter(Table table, Consumer<Transaction> steps) {
+        Transaction transaction = table.newTransaction();
+        steps.accept(transaction);
+        return asWriter(Operation.COMMIT_TABLE, TestOperations.requestFor("t", transaction));
+    }
+
+    private Reply asWriter(Operation operation, String body) {
+        Caller writer = catalog.caller(catalog.newKey(), catalog.newKey(), null).with(WRITER);
+        return catalog.owner.handle(
+                catalog.request(operation, operation == Operation.COMMIT_TABLE ? "t" : "", body, writer));
+    }
+
+    private static void assertForbidden(Reply reply) {
+        assertThat(reply.status()).as(text(reply)).isEqualTo(403);
+        assertThat(text(reply)).contains("needs the grant 'admin'");
+    }
+
+    private void setOnNamespace(String properties) {
+        String body = JsonUtil.mapper()
+                .valueToTree(Map.of("updates", parse(properties)))
+                .toString();
+        assertThat(catalog.send(Operation.UPDATE_NAMESPACE, "", body).status()).isEqualTo(200);
+    }
+
+    private static ObjectNode setting(String properties) {
+        return setting(parse(properties));
+    }
+
+    private static ObjectNode setting(Map<String, String> properties) {
+        return JsonUtil.mapper()
+                .valueToTree(Map.of(
+                        "requirements", List.of(),
+                        "updates", List.of(Map.of("action", "set-properties", "updates", properties))));
+    }
+
+    private static String inTransaction(ObjectNode commit) {
+        ObjectNode change = commit.deepCopy().putPOJO("identifier", Map.of("namespace", List.of("db"), "name", "t"));
+        return "{\"table-changes\": [" + change + "]}";
+    }
+
+    private static ObjectNode creating(String properties) {
+        return JsonUtil.mapper()
+                .valueToTree(Map.of(
+                        "name", "new",
+                        "schema", TestCatalog.json(SchemaParser.toJson(TestCatalog.SCHEMA)),
+                        "properties", parse(properties)));
+    }
+
+    private static Map<String, String> parse(String properties) {
+        return Splitter.on(' ').withKeyValueSeparator('=').split(properties);
+    }
+}

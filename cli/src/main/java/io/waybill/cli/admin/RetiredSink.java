@@ -1,0 +1,63 @@
+package io.waybill.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.waybill.cli.Failure;
+import io.waybill.cli.NodeClient;
+import io.waybill.tables.state.SinkCheckpoint;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Ends a Kafka Connect sink's hold on a table's history, by expiring the snapshot that the sink would look for. */
+final class RetiredSink {
+    private RetiredSink() {}
+
+    /** Returns that snapshot's id. */
+    static long retire(NodeClient client, String table, String sink) {
+        long last = lastCommit(client, table, sink);
+        JsonNode metadata =
+                client.get(Names.tablePath(table) + "/changes?newest=1").path("metadata");
+        metadata.path("refs").forEachEntry((name, ref) -> {
+            if (ref.path("snapshot-id").asLong() == last) {
+                throw new Failure(
+                        "The sink's last commit is the snapshot of " + name + ". Retire it once that has moved on.");
+            }
+        });
+        List<String> levels = Names.levels(table);
+        Map<String, Object> change = Map.of(
+                "identifier", Map.of("namespace", levels.subList(0, levels.size() - 1), "name", levels.getLast()),
+                "requirements",
+                        List.of(Map.of(
+                                "type",
+                                "assert-table-uuid",
+                                "uuid",
+                                metadata.path("table-uuid").asText())),
+                "updates", List.of(Map.of("action", "remove-snapshots", "snapshot-ids", List.of(last))));
+        client.post("/v1/transactions/commit?sees-all-history=true", Map.of("table-changes", List.of(change)));
+        return last;
+    }
+
+    /** A summary names a sink by its control topic and its consumer group. */
+    private static long lastCommit(NodeClient client, String table, String sink) {
+        Set<String> others = new TreeSet<>();
+        for (String start = ""; start != null; ) {
+            JsonNode page = client.get(Names.tablePath(table) + "/history?limit=1000" + start);
+            for (JsonNode snapshot : page.path("entries")) {
+                snapshot.path("summary").fieldNames().forEachRemaining(key -> {
+                    if (key.startsWith(SinkCheckpoint.KAFKA_OFFSETS)) {
+                        others.add(key.substring(SinkCheckpoint.KAFKA_OFFSETS.length()));
+                    }
+                });
+                if (others.contains(sink)) {
+                    return snapshot.path("snapshot-id").asLong();
+                }
+            }
+            start = page.has("next")
+                    ? "&cursor=" + Names.encode(page.path("next").asText())
+                    : null;
+        }
+        throw new Failure(
+                "%s has no commit of the sink %s. Its Kafka Connect sinks are %s.".formatted(table, sink, others));
+    }
+}
