@@ -59,6 +59,12 @@
       <version>${iceberg.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- TestQueueTest runs the queue, whichever way it was started itself. -->
+    <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

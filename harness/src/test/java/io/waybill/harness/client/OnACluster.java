@@ -9,8 +9,9 @@ import io.waybill.client.transport.Answer;
 import io.waybill.client.transport.Attempt;
 import io.waybill.client.transport.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Path;
+import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -19,19 +20,17 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.io.CloseableGroup;
 import org.apache.iceberg.rest.RESTCatalog;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes for the class, and for each test an empty table, which {@code observed} sees through a stock client. */
+/** Three nodes for all the classes that a JVM runs, and for each test an empty table, which {@code observed} sees through a stock client. */
 @Timeout(300)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class OnACluster {
-    LocalCluster cluster;
+    static final LocalCluster cluster = planCluster();
+
     RESTCatalog stock;
     TableIdentifier name;
     Table observed;
@@ -42,9 +41,14 @@ abstract class OnACluster {
         Answer send(Attempt attempt, Transport wire) throws IOException;
     }
 
-    @BeforeAll
-    void startCluster(@TempDir Path dir) {
-        cluster = LocalCluster.in(dir).brief().start();
+    private static LocalCluster planCluster() {
+        try {
+            LocalCluster planned = LocalCluster.in(Files.createTempDirectory("waybill-clients")).brief().build();
+            Runtime.getRuntime().addShutdownHook(new Thread(planned::destroy));
+            return planned;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     @BeforeEach
@@ -61,11 +65,6 @@ abstract class OnACluster {
     @AfterEach
     void closeClients() throws IOException {
         opened.close();
-    }
-
-    @AfterAll
-    void stopCluster() {
-        cluster.close();
     }
 
     RESTCatalog stockClient(URI node) {

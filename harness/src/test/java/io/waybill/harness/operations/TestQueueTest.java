@@ -2,85 +2,156 @@ package io.waybill.harness.operations;
 
 import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** testing/run in a small checkout, where the JVM is a script that ends as its test class's name says. */
+/** testing/run in a small checkout, on test classes that end as their names say. */
 class TestQueueTest {
-    private static final String JAVA = """
-            #!/bin/bash
-            for word; do [[ $word == --reports-dir=* ]] && folder=${word#*=}; done
-            report() { echo "<testsuite name='x' tests=\\"$1\\" skipped=\\"$2\\" failures=\\"$3\\" errors=\\"$4\\">" >"$folder/TEST-x.xml"; }
-            case "$*" in
-              *=Passing*) report 3 1 0 0 ;;
-              *=Failing*) report 3 0 1 1; printf 'noise\\nFailures (2):\\nexpected a row\\n'; exit 1 ;;
-              *=Killed*) echo 'its last words'; kill -9 $$ ;;
-              *=Quitting*) exit 0 ;;
-              *=Empty*) report 0 0 0 0 ;;
-              *=DyingLate*) report 1 0 0 0; exit 134 ;;
-              *=Hanging*) exec sleep 600 ;;
-            esac
-            """;
+    private static final String JOB = "ledger:" + TestQueueTest.class.getName() + "$";
+    private static final int AMPLE = 6000;
 
     @TempDir
     Path dir;
 
+    static class Passing {
+        @Test
+        void one() {
+            System.out.println(getClass().getSimpleName() + " ran in " + ProcessHandle.current().pid());
+        }
+
+        @Test
+        void two() {}
+
+        @Test
+        void skipped() {
+            abort();
+        }
+    }
+
+    static class PassingToo extends Passing {}
+
+    static class PassingLast extends Passing {}
+
+    static class Failing {
+        @Test
+        void passes() {}
+
+        @Test
+        void fails() {
+            fail("expected a row");
+        }
+
+        @Test
+        void breaks() {
+            throw new IllegalStateException();
+        }
+    }
+
+    static class Killed {
+        @Test
+        void dies() throws Exception {
+            new ProcessBuilder("sh", "-c", "kill -9 $PPID").start().waitFor();
+        }
+    }
+
+    static class Quitting {
+        @Test
+        void quits() {
+            System.exit(0);
+        }
+    }
+
+    static class Empty {}
+
+    static class DyingLate {
+        @Test
+        void passes() {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(134)));
+        }
+    }
+
+    static class Hanging {
+        @Test
+        void hangs() throws InterruptedException {
+            Thread.sleep(Duration.ofMinutes(10));
+        }
+    }
+
     @BeforeEach
     void layOut() throws IOException {
-        for (String folder : new String[] {"testing", "jdk/bin", "ledger/target"}) {
-            Files.createDirectories(dir.resolve(folder));
+        Files.createDirectories(dir.resolve("testing"));
+        for (String file : List.of("testing/run", "testing/Batch.java", "testing/jvm.options")) {
+            Files.copy(Operator.CHECKOUT.resolve(file), dir.resolve(file), COPY_ATTRIBUTES);
         }
-        Files.copy(Operator.CHECKOUT.resolve("testing/run"), dir.resolve("testing/run"), COPY_ATTRIBUTES);
-        Files.writeString(dir.resolve("testing/alone"), "ledger:PassingTooTest\n");
+        Files.createFile(dir.resolve("testing/slowest"));
         Files.createFile(dir.resolve("pom.xml"));
-        Files.createFile(dir.resolve("ledger/target/test.classpath"));
-        assertThat(Files.writeString(dir.resolve("jdk/bin/java"), JAVA).toFile().setExecutable(true))
-                .isTrue();
+        Files.writeString(
+                Files.createDirectories(dir.resolve("ledger/target")).resolve("test.classpath"),
+                System.getProperty("java.class.path"));
     }
 
     @Test
-    void theLastLineSumsEveryJobsReport() throws Exception {
-        assertThat(run(600, "ledger:PassingTest", "ledger:PassingTooTest").output())
-                .endsWith("\n4 passed, 0 failed, 2 skipped\n");
+    void smallClassesShareAJvmAndEachHasItsOwnLogAndReport() throws Exception {
+        assertThat(run(AMPLE, "Passing", "PassingToo", "PassingLast").output())
+                .endsWith("\n6 passed, 0 failed, 3 skipped\n");
+
+        String jvm = log("Passing").replaceAll("(?s).*( ran in \\d+\n).*", "$1");
+        for (String name : List.of("Passing", "PassingToo", "PassingLast")) {
+            assertThat(log(name)).contains(name + jvm).containsOnlyOnce(" ran in ");
+        }
     }
 
     @Test
     void aFailureIsPrintedAndTheOtherJobsStillRun() throws Exception {
-        Operator.Result result = run(600, "ledger:FailingTest", "ledger:PassingTest");
+        Operator.Result result = run(AMPLE, "Failing", "Passing");
 
         assertThat(result.status()).isNotZero();
         assertThat(result.out())
                 .contains("expected a row")
-                .endsWith("FAILED ledger:FailingTest\n3 passed, 2 failed, 1 skipped\n");
+                .endsWith("FAILED " + JOB + "Failing\n3 passed, 2 failed, 1 skipped\n");
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "KilledTest, 600, CRASHED",
-        "QuittingTest, 600, CRASHED",
-        "EmptyTest, 600, CRASHED",
-        "DyingLateTest, 600, CRASHED",
-        "HangingTest, 1, HUNG"
-    })
-    void aJvmThatDoesNotEndWellFailsTheRunByName(String name, int limit, String verdict) throws Exception {
-        Operator.Result result = run(limit, "ledger:" + name);
+    @ValueSource(strings = {"Killed", "Quitting", "Empty"})
+    void aClassThatEndsASharedJvmFailsAlone(String name) throws Exception {
+        Operator.Result result = run(AMPLE, "Passing", name, "PassingToo");
 
         assertThat(result.status()).isNotZero();
-        assertThat(result.out())
-                .contains("\n%s ledger:%s\n".formatted(verdict, name))
-                .endsWith(" 1 failed, 0 skipped\n");
+        assertThat(result.out()).endsWith("\nCRASHED " + JOB + name + "\n4 passed, 1 failed, 2 skipped\n");
     }
 
-    private Operator.Result run(int limit, String... jobs) throws Exception {
-        Shell shell = new Shell(dir, Map.of("JAVA_HOME", dir + "/jdk", "WAYBILL_TEST_SECONDS", "" + limit));
-        return shell.run("sh", "-c", "echo \"$0\" | testing/run all", String.join("\n", jobs));
+    @ParameterizedTest
+    @CsvSource({"DyingLate, 6000, CRASHED", "Hanging, 1, HUNG"})
+    void aJvmThatDoesNotEndWellFailsTheRunByName(String name, int limit, String verdict) throws Exception {
+        Operator.Result result = run(limit, name);
+
+        assertThat(result.status()).isNotZero();
+        assertThat(result.out()).contains("\n" + verdict + " " + JOB + name + "\n").endsWith(" 1 failed, 0 skipped\n");
+    }
+
+    private String log(String name) throws IOException {
+        return Files.readString(dir.resolve(".waybill/test", JOB.replace(':', '-') + name, "log"));
+    }
+
+    private Operator.Result run(int limit, String... classes) throws Exception {
+        Map<String, String> variables = Map.of(
+                "JAVA_HOME", System.getProperty("java.home"),
+                "WAYBILL_TEST_SECONDS", "" + limit,
+                "WAYBILL_TEST_JOBS", "1");
+        String jobs = JOB + String.join("\n" + JOB, classes);
+        return new Shell(dir, variables).run("sh", "-c", "echo \"$0\" | testing/run all", jobs);
     }
 }
