@@ -4,6 +4,7 @@ import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpServerOptions;
@@ -32,6 +33,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -194,9 +196,25 @@ final class FakeNode implements Messenger, AutoCloseable {
         clog();
     }
 
-    /** Leaves its event loop no time for requests. */
-    void clog() {
-        vertx.runOnContext(_ -> Uninterruptibles.awaitUninterruptibly(thaw));
+    /** Leaves its event loop no time for requests, from when the future completes. */
+    @CanIgnoreReturnValue
+    CompletableFuture<Void> clog() {
+        CompletableFuture<Void> stuck = new CompletableFuture<>();
+        vertx.runOnContext(_ -> {
+            stuck.complete(null);
+            Uninterruptibles.awaitUninterruptibly(thaw);
+        });
+        return stuck;
+    }
+
+    /** Makes every round of its event loop slow, and returns after two. A busy machine can only make them slower. */
+    void fallBehind() throws InterruptedException {
+        CountDownLatch rounds = new CountDownLatch(2);
+        vertx.setPeriodic(1, _ -> {
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+            rounds.countDown();
+        });
+        rounds.await();
     }
 
     void unclog() {

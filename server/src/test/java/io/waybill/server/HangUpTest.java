@@ -69,14 +69,14 @@ class HangUpTest {
         await().atMost(SOON).until(() -> b.liveness.live().equals(ALL));
         assertThat(b.get(TABLE_OF_B).statusCode()).isEqualTo(204);
         b.served.clear();
-        b.clog();
+        b.fallBehind();
+        b.clog().join();
         for (int gone = 0; gone < 20; gone++) {
             try (Socket client = new Socket(b.uri.getHost(), b.uri.getPort())) {
                 client.getOutputStream()
                         .write(("GET " + TABLE_OF_B + "?gone=1 HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n").getBytes(UTF_8));
             }
         }
-        Thread.sleep(1000);
 
         b.unclog();
 

@@ -17,6 +17,8 @@ class PlantedBugsTest {
         OptionalLong seed = bug.breaks.firstSeedThatBreaksIt(tried -> Simulation.run(tried, bug::plantIn));
         System.out.println(bug + " breaks " + bug.breaks + " at seed " + seed);
         assertThat(seed).isPresent();
+        // Only if the seed passes without the bug was it the bug that was caught.
+        Simulation.run(seed.getAsLong(), identity());
     }
 
     /** In random runs an unrecorded refusal shows in a lookup or a changed answer long before a copy of it lands. */

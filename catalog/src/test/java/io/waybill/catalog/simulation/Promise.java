@@ -35,15 +35,19 @@ enum Promise {
         }
     }
 
-    /** Tries seeds in order, so that a commit always gives the same result. The limit is far past what any planted bug needs. */
+    /**
+     * Tries seeds in order, so that a commit always gives the same result. The limit is far past what any planted bug
+     * needs. A bug may break another promise first, but a seed that fails in any other way ends the search.
+     */
     OptionalLong firstSeedThatBreaksIt(LongConsumer run) {
         for (long seed = 1; seed <= 500; seed++) {
             try {
                 run.accept(seed);
-            } catch (AssertionError e) {
-                if (e instanceof Broken broken && broken.promise == this) {
+            } catch (Broken broken) {
+                if (broken.promise == this) {
                     return OptionalLong.of(seed);
                 }
+                System.out.println("Seed " + seed + " breaks " + broken.promise + " first");
             }
         }
         return OptionalLong.empty();

@@ -17,11 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,14 +43,17 @@ class RandomFaultsTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void nothingAcknowledgedIsLostReadStaleOrDecidedTwice(boolean markEveryCommit) throws IOException {
-        Random random = new Random(Long.getLong("seed", 1));
+        long seed = Long.getLong("seed", 1);
+        Random random = new Random(seed);
+        SplittableRandom writersChoices = new SplittableRandom(seed);
         try (TestCluster started = new TestCluster(root, Integer.getInteger("voters", 3))) {
             cluster = started.markingEveryCommit(markEveryCommit);
             cluster.tuning = config -> config.checkpointBytes(200_000).patience(Duration.ofSeconds(3));
             cluster.startAll();
             try (ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (int i = 0; i < 24; i++) {
-                    writers.execute(this::write);
+                    SplittableRandom choices = writersChoices.split();
+                    writers.execute(() -> write(choices));
                 }
                 try {
                     for (int i = Integer.getInteger("faults", 8); i > 0; i--) {
@@ -99,10 +102,10 @@ class RandomFaultsTest {
         await().until(() -> count.get() >= target);
     }
 
-    private void write() {
+    private void write(SplittableRandom choices) {
         while (!stopping) {
-            RaftLedger writer = anyNode();
-            RaftLedger reader = anyNode();
+            RaftLedger writer = anyNode(choices);
+            RaftLedger reader = anyNode(choices);
             try {
                 if (writer != null && reader != null) {
                     writeThenRead(writer, reader);
@@ -127,7 +130,7 @@ class RandomFaultsTest {
         }
     }
 
-    private RaftLedger anyNode() {
-        return cluster.node("n" + ThreadLocalRandom.current().nextInt(1, cluster.founders.size() + 1));
+    private RaftLedger anyNode(SplittableRandom choices) {
+        return cluster.node("n" + choices.nextInt(1, cluster.founders.size() + 1));
     }
 }
