@@ -43,7 +43,9 @@ abstract class OnACluster {
 
     private static LocalCluster planCluster() {
         try {
-            LocalCluster planned = LocalCluster.in(Files.createTempDirectory("waybill-clients")).brief().build();
+            LocalCluster planned = LocalCluster.in(Files.createTempDirectory("waybill-clients"))
+                    .brief()
+                    .build();
             Runtime.getRuntime().addShutdownHook(new Thread(planned::destroy));
             return planned;
         } catch (IOException e) {

@@ -58,7 +58,8 @@ class HaProxyTlsTest {
             var request =
                     HttpRequest.newBuilder(proxy.uri().resolve("/v1/config")).build();
 
-            await().atMost(Duration.ofMinutes(1)).until(() -> !IS_DOWN.matcher(Files.readString(log)).find());
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !IS_DOWN.matcher(Files.readString(log)).find());
             int before = Files.readString(log).length();
 
             int status = http.send(request, BodyHandlers.discarding()).statusCode();

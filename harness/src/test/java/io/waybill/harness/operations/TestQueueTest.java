@@ -29,7 +29,8 @@ class TestQueueTest {
     static class Passing {
         @Test
         void one() {
-            System.out.println(getClass().getSimpleName() + " ran in " + ProcessHandle.current().pid());
+            System.out.println(getClass().getSimpleName() + " ran in "
+                    + ProcessHandle.current().pid());
         }
 
         @Test
@@ -79,7 +80,8 @@ class TestQueueTest {
     static class DyingLate {
         @Test
         void passes() {
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(134)));
+            Runtime.getRuntime()
+                    .addShutdownHook(new Thread(() -> Runtime.getRuntime().halt(134)));
         }
     }
 
@@ -139,7 +141,9 @@ class TestQueueTest {
         Operator.Result result = run(limit, name);
 
         assertThat(result.status()).isNotZero();
-        assertThat(result.out()).contains("\n" + verdict + " " + JOB + name + "\n").endsWith(" 1 failed, 0 skipped\n");
+        assertThat(result.out())
+                .contains("\n" + verdict + " " + JOB + name + "\n")
+                .endsWith(" 1 failed, 0 skipped\n");
     }
 
     private String log(String name) throws IOException {
@@ -148,9 +152,12 @@ class TestQueueTest {
 
     private Operator.Result run(int limit, String... classes) throws Exception {
         Map<String, String> variables = Map.of(
-                "JAVA_HOME", System.getProperty("java.home"),
-                "WAYBILL_TEST_SECONDS", "" + limit,
-                "WAYBILL_TEST_JOBS", "1");
+                "JAVA_HOME",
+                System.getProperty("java.home"),
+                "WAYBILL_TEST_SECONDS",
+                "" + limit,
+                "WAYBILL_TEST_JOBS",
+                "1");
         String jobs = JOB + String.join("\n" + JOB, classes);
         return new Shell(dir, variables).run("sh", "-c", "echo \"$0\" | testing/run all", jobs);
     }
