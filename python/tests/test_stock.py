@@ -12,6 +12,7 @@ from unittest.mock import Mock
 import pytest
 from conftest import Cluster
 from pyiceberg.catalog import load_catalog
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.table import Table
 
 # The module, the test, and its further arguments.
@@ -21,7 +22,6 @@ CASES = {
     "imported-zero": ("test_inherited_bugs", "test_an_imported_partition_of_zero_is_not_null"),
     "unselected": ("test_imports", "test_a_scan_filters_by_an_imported_partition_that_it_does_not_select"),
     "deep-member": ("test_inherited_bugs", "test_a_delete_keeps_a_renamed_member_two_lists_deep"),
-    "null-partition": ("test_inherited_bugs", "test_add_files_guesses_no_partition", [7, None], True),
     "no-bounds": ("test_inherited_bugs", "test_add_files_guesses_no_partition", [7, 7], False),
     "nan-partition": (
         "test_imports",
@@ -80,3 +80,9 @@ def stock() -> Iterator[Executor]:
 @pytest.mark.parametrize("case", CASES)
 def test_stock(stock: Executor, cluster: Cluster, name: str, case: str) -> None:
     stock.submit(run, cluster, name, *CASES[case]).result()
+
+
+def test_the_catalog_refuses_a_partition_that_a_null_contradicts(stock: Executor, cluster: Cluster, name: str) -> None:
+    case = ("test_inherited_bugs", "test_add_files_guesses_no_partition", [7, None], True)
+    with pytest.raises(BadRequestError, match="is not null, but 1 of its 2 rows have a null"):
+        stock.submit(run, cluster, name, *case).result()

@@ -11,7 +11,6 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.RewriteFiles;
@@ -33,8 +32,10 @@ class DeleteReachTest {
         VALIDATED
     }
 
+    private static final String REPARTITION = "waybill.repartition.enabled";
+
     private final TestCatalog catalog = new TestCatalog();
-    private Table table = catalog.create("t", Map.of("waybill.rebase.enabled", "true"));
+    private Table table = catalog.create("t", Map.of("waybill.rebase.enabled", "true", REPARTITION, "true"));
     private final DataFile old = file(table.spec());
     private final Snapshot start = appendOld();
 
@@ -117,15 +118,53 @@ class DeleteReachTest {
         Lake.assertHolds(table, moved);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"main", "side"})
+    void aSpecChangesUnderItsDeletesOnlyOnTheOwnersWord(String branch) {
+        table.updateProperties().remove(REPARTITION).commit();
+        table.newRowDelta().addDeletes(deleteOf(7, table.spec())).toBranch(branch).commit();
+
+        assertThatThrownBy(this::evolve).hasMessageContainingAll("Stop its sinks", REPARTITION, "rewrite-all");
+        assertThatThrownBy(table.updateSpec().removeField("part")::commit).hasMessageContaining(REPARTITION);
+        assertThat(TestCatalog.text(replaceWithAnotherSpec())).contains(REPARTITION);
+
+        table.updateProperties().set(REPARTITION, "true").commit();
+        evolve();
+        table.updateProperties().remove(REPARTITION).commit();
+        table.updateSpec().removeField(Expressions.bucket("id", 1)).commit();
+        assertThat(table.spec().specId()).as("the change is undone").isZero();
+    }
+
     @Test
-    void rowsThatNeverWereInItsSpecStopNoSink() {
-        DataFile other = file(evolve());
-        table.newAppend().appendFile(other).commit();
-        rewrite(table, table.currentSnapshot(), other, file(table.spec())).commit();
+    void aSinkCountsThoughACompactionHasLeftNoneOfItsDeletes() {
+        table.updateProperties().remove(REPARTITION).commit();
+        DeleteFile deletes = deleteOf(7, table.spec());
+        table.newRowDelta()
+                .addDeletes(deletes)
+                .set("flink.job-id", "job")
+                .set("flink.operator-id", "sink")
+                .set("flink.max-committed-checkpoint-id", "1")
+                .commit();
+        rewrite(table, table.currentSnapshot(), old, file(table.spec()))
+                .deleteFile(deletes)
+                .commit();
 
-        delete(7);
+        assertThatThrownBy(this::evolve).hasMessageContaining(REPARTITION);
+    }
 
-        assertThat(deletesOf(old)).hasSize(1);
+    @Test
+    void aSpecChangesFreelyUnderDeletesThatReachEverySpec() {
+        table.updateProperties().remove(REPARTITION).commit();
+        table.updateSpec().removeField("part").commit();
+        table.newRowDelta()
+                .addDeletes(deleteOf(7, table.spec()))
+                .addDeletes(catalog.newDeletes(old, false, 2))
+                .commit();
+
+        evolve();
+        table.updateSpec().addField("part").commit();
+
+        assertThat(table.spec().fields()).hasSize(2);
     }
 
     @Test
@@ -148,43 +187,6 @@ class DeleteReachTest {
     }
 
     @Test
-    void anInsertInALaterSpecStopsNoRunningSinkThoughTheirBoundsOverlap() {
-        delete(7);
-        DataFile inserted = file(evolve(), 0, 11);
-        table.newAppend().appendFile(inserted).commit();
-        delete(8);
-        DataFile compacted = file(TestCatalog.SPEC);
-        rewrite(table, table.currentSnapshot(), old, compacted).commit();
-        rewrite(table, table.currentSnapshot(), inserted, file(table.spec(), 0, 11))
-                .commit();
-        table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
-        catalog.failOver();
-
-        delete(9);
-
-        assertThat(deletesOf(compacted)).hasSize(1);
-    }
-
-    /** A sink deletes by position when a key comes twice in one checkpoint. */
-    @Test
-    void aSinksOwnPositionDeletesMoveNoRows() {
-        delete(7);
-        table.newAppend().appendFile(file(evolve(), 0, 11)).commit();
-        DataFile own = file(TestCatalog.SPEC, 21, 30);
-        table.newRowDelta()
-                .addRows(own)
-                .addDeletes(catalog.newDeletes(own, false, 2))
-                .commit();
-
-        delete(8);
-
-        assertThat(deletesOf(old))
-                .filteredOn(it -> it.content() == FileContent.EQUALITY_DELETES)
-                .hasSize(2);
-    }
-
-    @Test
-    @ExpectedToFail("Bounds do not tell an insert of the sink's keys from one of other keys")
     void noDeleteMissesAKeyThatWasInsertedInALaterSpec() {
         delete(3);
         DataFile inserted = file(evolve(), 6, 8);
@@ -194,13 +196,10 @@ class DeleteReachTest {
     }
 
     @Test
-    @ExpectedToFail("Once rows have left a spec, bounds are all that says where they went")
-    void anInsertOfOtherKeysStopsNoSinkAfterAnUnrelatedDelete() {
-        DataFile unrelated = file(table.spec(), 21, 30);
-        table.newAppend().appendFile(unrelated).commit();
+    @ExpectedToFail("Bounds do not tell an insert of the sink's keys from one of other keys")
+    void anInsertOfOtherKeysStopsNoSinkOfAnEarlierSpec() {
         delete(7);
         table.newAppend().appendFile(file(evolve(), 0, 11)).commit();
-        table.newDelete().deleteFile(unrelated).commit();
 
         delete(8);
 
@@ -310,6 +309,13 @@ class DeleteReachTest {
         assertDeleteIsRefusedOrReaches(moved);
     }
 
+    private Reply replaceWithAnotherSpec() {
+        TableMetadata before = catalog.load("t");
+        TableMetadata after = before.buildReplacement(
+                before.schema(), PartitionSpec.unpartitioned(), before.sortOrder(), before.location(), Map.of());
+        return send(Prepared.request(null, before, after));
+    }
+
     private void assertDeleteIsRefusedOrReaches(DataFile moved) {
         table.refresh();
         Reply reply = send(Prepared.of(
@@ -389,10 +395,10 @@ class DeleteReachTest {
     }
 
     private DeleteFile deleteOf(long id, PartitionSpec spec) {
-        return FileMetadata.deleteFileBuilder(spec)
+        FileMetadata.Builder builder = FileMetadata.deleteFileBuilder(spec);
+        return (spec.isPartitioned() ? builder.withPartitionPath(firstPartition(spec)) : builder)
                 .ofEqualityDeletes(1)
                 .withPath(catalog.touch())
-                .withPartitionPath(firstPartition(spec))
                 .withFileSizeInBytes(1)
                 .withMetrics(ids(id, id))
                 .build();

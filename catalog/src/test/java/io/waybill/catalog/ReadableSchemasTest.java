@@ -77,7 +77,7 @@ class ReadableSchemasTest extends OnOneTable {
             2 | long         | list long    | false
             2 | date         | timestamp    | false
             3 | date         | timestamptz  | false
-            3 | date         | timestamp    | true
+            3 | date         | timestamp    | false
             3 | unknown      | string       | true
             2 | decimal(5,2) | decimal(9,2) | true
             1 | int          | long         | true

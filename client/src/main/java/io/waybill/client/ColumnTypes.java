@@ -14,7 +14,7 @@ final class ColumnTypes {
     /** Refuses to carry new files from one version to another that would misread them. */
     static void requireStillRead(TableMetadata then, TableMetadata now) {
         if (!then.schema().sameSchema(now.schema())) {
-            Promotions.misread(Promotions.typesOf(then.schema()), now.schema(), now)
+            Promotions.misread(Promotions.typesOf(then.schema()), now.schema())
                     .or(() -> Promotions.unfilled(Promotions.nullsOf(then.schema()), now.schema())
                             .findFirst()
                             .map(id -> Promotions.describeUnfilled(id, now.schema())))

@@ -5,13 +5,11 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.iceberg.Schema;
-import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
-import org.apache.iceberg.types.Type.TypeID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.iceberg.types.Types;
 
-/** Which schemas read the files of another: by the table spec's type promotions, and by which columns they require. */
+/** Which schemas read the files of another: by the type promotions that engines know, and by which columns they require. */
 public final class Promotions {
     /** In the message of a 409 for files whose schema does not fit the table's. */
     public static final String SCHEMA_CHANGED = "the schema has changed";
@@ -25,12 +23,12 @@ public final class Promotions {
         return types;
     }
 
-    /** Names a column that one of a table's schemas would misread in files of the written types, if there is any. */
-    public static Optional<String> misread(Map<Integer, Type> written, Schema reader, TableMetadata table) {
+    /** Names a column that a schema would misread in files of the written types, if there is any. */
+    public static Optional<String> misread(Map<Integer, Type> written, Schema reader) {
         for (Map.Entry<Integer, Type> column : written.entrySet()) {
             int id = column.getKey();
             Type read = reader.findType(id);
-            if (read != null && !allows(table, id, column.getValue(), read)) {
+            if (read != null && !widens(column.getValue(), read)) {
                 return Optional.of("column %s was written as %s, which cannot be read as %s"
                         .formatted(reader.findColumnName(id), nameOf(column.getValue()), nameOf(read)));
             }
@@ -70,23 +68,14 @@ public final class Promotions {
         return "column %s is required now, but may have no value".formatted(reader.findColumnName(columnId));
     }
 
-    /** Whether a column of this table may go from one type to the other while it has files. */
-    public static boolean allows(TableMetadata table, int columnId, Type from, Type to) {
-        if (from.typeId() == TypeID.DATE && to.typeId() != TypeID.DATE) {
-            return widens(from, to) && table.formatVersion() >= 3 && !isPartitionedByValue(table, columnId);
-        }
-        return widens(from, to);
-    }
-
-    /** The same in a table that sets no bounds of its own. The members of a nested type are columns themselves. */
+    /**
+     * Whether engines read files of one type as the other. The members of a nested type are columns themselves. Format 3
+     * also lets a date become a timestamp, but Iceberg's Java library and Trino fail on such files, and filter them wrongly.
+     */
     public static boolean widens(Type from, Type to) {
         return switch (from.typeId()) {
             case UNKNOWN -> true;
             case STRUCT, LIST, MAP, VARIANT -> from.typeId() == to.typeId();
-            case DATE ->
-                to.equals(from)
-                        || to.equals(Types.TimestampType.withoutZone())
-                        || to.equals(Types.TimestampNanoType.withoutZone());
             default -> to.isPrimitiveType() && TypeUtil.isPromotionAllowed(from, to.asPrimitiveType());
         };
     }
@@ -99,13 +88,5 @@ public final class Promotions {
             case MAP -> "map";
             default -> type.toString();
         };
-    }
-
-    /** A day's year, month and day stay the same when it becomes a timestamp. Its value and its hash do not. */
-    private static boolean isPartitionedByValue(TableMetadata table, int columnId) {
-        return table.specs().stream()
-                .flatMap(spec -> spec.getFieldsBySourceId(columnId).stream())
-                .anyMatch(field -> field.transform().isIdentity()
-                        || field.transform().toString().startsWith("bucket"));
     }
 }

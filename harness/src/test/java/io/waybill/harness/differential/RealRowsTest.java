@@ -124,6 +124,7 @@ class RealRowsTest extends OnADirectory {
                         .build())
                 .withProperty("commit.manifest.min-count-to-merge", "4")
                 .withProperty("commit.retry.min-wait-ms", "1")
+                .withProperty("waybill.repartition.enabled", "true")
                 .create();
         run(new Planner(ours).append(12));
 

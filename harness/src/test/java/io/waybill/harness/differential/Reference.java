@@ -183,7 +183,7 @@ final class Reference implements Closeable {
         }
         for (MetadataUpdate update : request.updates()) {
             if (update instanceof MetadataUpdate.AddSnapshot add) {
-                stranded.refuse(before, add.snapshot(), after);
+                stranded.refuse(before, add.snapshot());
             }
         }
     }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Streams;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -26,37 +25,9 @@ import org.apache.iceberg.types.Types;
 final class StrandedDeletes {
     private final FileIO io = new InMemoryFileIO();
     private final Set<Integer> leftSpecs = new HashSet<>();
-    private final Set<Integer> intactSpecs = new HashSet<>();
 
     /** For a snapshot that lands unless this throws. */
-    void refuse(TableMetadata table, Snapshot added, TableMetadata after) {
-        requireTogether(table, added);
-        int defaultSpec = after.defaultSpecId();
-        boolean isNewest = defaultSpec == Collections.max(after.specsById().keySet());
-        if (added.parentId() == null) {
-            intactSpecs.retainAll(Set.of(defaultSpec));
-            if (isNewest) {
-                intactSpecs.add(defaultSpec);
-            }
-        }
-        if (DataOperations.APPEND.equals(added.operation()) || DataOperations.REPLACE.equals(added.operation())) {
-            return;
-        }
-        added.removedDataFiles(io).forEach(file -> intactSpecs.remove(file.specId()));
-        Set<Integer> written =
-                Streams.stream(added.addedDataFiles(io)).map(DataFile::specId).collect(toSet());
-        for (DeleteFile deletes : added.addedDeleteFiles(io)) {
-            int spec = deletes.specId();
-            boolean byKey = deletes.content() == FileContent.EQUALITY_DELETES;
-            if (byKey && spec == defaultSpec && isNewest) {
-                intactSpecs.add(spec);
-            } else if (written.isEmpty() ? !byKey : !written.equals(Set.of(spec))) {
-                intactSpecs.remove(spec);
-            }
-        }
-    }
-
-    private void requireTogether(TableMetadata table, Snapshot added) {
+    void refuse(TableMetadata table, Snapshot added) {
         Snapshot parent = added.parentId() == null ? null : table.snapshot(added.parentId());
         if (parent == null
                 || DataOperations.APPEND.equals(added.operation())
@@ -88,7 +59,6 @@ final class StrandedDeletes {
     private boolean missesMovedRows(TableMetadata table, DeleteFile deletes, Snapshot parent) {
         return deletes.content() == FileContent.EQUALITY_DELETES
                 && table.spec(deletes.specId()).isPartitioned()
-                && (leftSpecs.contains(deletes.specId()) || !intactSpecs.contains(deletes.specId()))
                 && parent.dataManifests(io).stream()
                         .filter(manifest -> manifest.partitionSpecId() != deletes.specId())
                         .filter(manifest -> leftSpecs.contains(deletes.specId())

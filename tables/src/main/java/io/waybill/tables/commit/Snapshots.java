@@ -23,7 +23,6 @@ import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
-import io.waybill.tables.state.IntactSpecs;
 import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,10 +86,6 @@ public final class Snapshots {
                 .forEach(file -> Footprint.addFile(draft, file));
         Footprint.addFile(draft, snapshot.manifestList());
         DefinitionsInUse.note(draft, snapshot, list);
-        if (snapshot.parentId() == null) {
-            IntactSpecs.removeAllButDefault(draft);
-            IntactSpecs.addIfNewest(draft, draft.definition().metadata().defaultSpecId());
-        }
         FileGuard.admit(draft, snapshot, files.added, files.removed, files.partitions);
         manifests.parents().advance(draft.lineage(), new Listed(draft.receipt(), snapshot, list));
         for (Manifest manifest : list) {

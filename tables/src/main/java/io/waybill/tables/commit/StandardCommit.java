@@ -21,9 +21,9 @@ import io.waybill.tables.commit.rebase.Reach;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.commit.rebase.RebaseRules;
 import io.waybill.tables.commit.rebase.WriteKind;
-import io.waybill.tables.commit.schema.BranchSchemas;
+import io.waybill.tables.commit.schema.KeySchemas;
 import io.waybill.tables.commit.schema.NewFileTypes;
-import io.waybill.tables.commit.schema.RequiredValues;
+import io.waybill.tables.commit.schema.ReadableBranches;
 import io.waybill.tables.commit.validation.SentChecks;
 import io.waybill.tables.commit.validation.Validation;
 import io.waybill.tables.files.Territory;
@@ -67,7 +67,8 @@ public final class StandardCommit implements Change {
     private final GainedCompactions gained;
     private final DefinitionsInUse inUse;
     private final NewFileTypes fileTypes;
-    private final RequiredValues requiredValues;
+    private final ReadableBranches readable;
+    private final KeySchemas keySchemas;
     private final Sender sender;
     private final EagerExpiry expiry;
     private final HiddenHistory hidden;
@@ -102,7 +103,8 @@ public final class StandardCommit implements Change {
                 warehouse,
                 () -> newFilesWithColumns().map(FileEntry::path),
                 () -> newFilesWithColumns().filter(FileEntry::isData).map(FileEntry::path));
-        this.requiredValues = new RequiredValues(snapshots.manifests());
+        this.readable = new ReadableBranches(snapshots.manifests());
+        this.keySchemas = new KeySchemas(snapshots.manifests());
         this.sparing = new SparedSnapshot(updates, sender.cleansUpBrokenChains(), snapshots.manifests());
         this.gained = new GainedCompactions(updates, branches, snapshots.manifests());
         this.statisticsExist = new Once<>(() -> {
@@ -279,7 +281,7 @@ public final class StandardCommit implements Change {
         StalePlans.refuse(draft, updates, requirements, expiry);
         hidden.requireSafeRefs(draft);
         Set<Long> movedTo = inUse.movedTo(draft.refs());
-        List<MetadataUpdate> safe = sparing.safeUpdates(draft);
+        List<MetadataUpdate> safe = keySchemas.spare(draft, sparing.safeUpdates(draft));
         cleanUp.admit(draft, sparing);
         StockUpserts.requireHistoryKept(draft, safe, expiry);
         Updates applier = new Updates(draft, safe, warehouse);
@@ -324,10 +326,8 @@ public final class StandardCommit implements Change {
             HeadTag.set(draft);
         }
         inUse.require(draft, before, movedTo);
-        BranchSchemas.require(draft, before, updates, parents);
-        requiredValues.require(draft, before, updates);
-        fileTypes.require(
-                draft, RequiredValues.unknownTo(sent.values().stream().map(SentSnapshot::sent), draft, before));
+        readable.require(draft, before, updates);
+        fileTypes.require(draft, sent.values().stream().map(SentSnapshot::sent), before);
         if (before != null && !before.equals(draft.definition())) {
             Encryption.requireKeysKept(before, draft, updates);
         }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds, boolean isOfDeletes) {
     /** The parent of a top-level column. */
-    static final int ROOT = -1;
+    public static final int ROOT = -1;
 
     /** @param type of a nested one, only the kind counts */
     public record Column(
@@ -41,6 +41,11 @@ public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds,
         return columns.isEmpty();
     }
 
+    /** Readers turn to the name mapping only for a file that has no field id at all. */
+    public boolean hasIds() {
+        return columns.stream().anyMatch(column -> column.id != null);
+    }
+
     /** By field id. A file that has no ids takes them from the mapping. */
     public Map<Integer, Type> types(Supplier<NameMapping> mapping) {
         return byId(mapping, index -> columns.get(index).type);
@@ -52,7 +57,7 @@ public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds,
     }
 
     private <T> Map<Integer, T> byId(Supplier<NameMapping> mapping, IntFunction<@Nullable T> valueAt) {
-        IntFunction<@Nullable Integer> idAt = columns.stream().anyMatch(column -> column.id != null)
+        IntFunction<@Nullable Integer> idAt = hasIds()
                 ? index -> columns.get(index).id
                 : mappedIds(mapping.get())::get;
         Map<Integer, T> values = new HashMap<>();

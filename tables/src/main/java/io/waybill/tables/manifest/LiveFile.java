@@ -92,6 +92,11 @@ public record LiveFile(
         return byColumn(DataFile.NAN_VALUE_COUNTS).containsKey(column);
     }
 
+    /** Null if they are not counted. */
+    public @Nullable Long nullsIn(int column) {
+        return (Long) byColumn(DataFile.NULL_VALUE_COUNTS).get(column);
+    }
+
     public boolean hasSeveralSplits() {
         return file.get(ManifestFormat.positionOf(DataFile.SPLIT_OFFSETS.name()), Object.class)
                         instanceof List<?> offsets

@@ -74,7 +74,7 @@ public enum RowKind {
     FORMER_TYPES('T'),
     /** By partition spec: that a rewrite has moved rows out of it, where its equality deletes miss them. */
     LEFT_SPEC('M'),
-    /** By partition spec: that it is one of the {@link IntactSpecs}. */
+    /** Neither read nor written. By partition spec: that release 0.5.0 saw it lose no rows. */
     INTACT_SPEC('I'),
     /** By an area's hash, or with no name for all: that files there may be spelled otherwise than its directories. */
     RESPELLED('N'),

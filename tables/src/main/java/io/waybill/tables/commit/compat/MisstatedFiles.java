@@ -2,6 +2,7 @@ package io.waybill.tables.commit.compat;
 
 import static java.util.Objects.requireNonNullElse;
 
+import org.apache.iceberg.PartitionField;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
@@ -45,11 +46,13 @@ public final class MisstatedFiles {
 
     private final Map<List<@Nullable Object>, Long> rowsByPartition = new HashMap<>();
 
+    private @Nullable String falsePartition;
+
     private MisstatedFiles() {}
 
     /**
      * By path, the columns whose bounds may not hold for every row. Scans skip a file by its bounds, and a DELETE drops
-     * it whole. Refuses a snapshot that has doubled rows.
+     * it whole. Refuses a snapshot that has doubled rows, or a file whose partition its own counts contradict.
      */
     public static SetMultimap<String, Integer> falseBoundsIn(Delta delta, Warehouse warehouse) {
         var found = new MisstatedFiles();
@@ -57,6 +60,9 @@ public final class MisstatedFiles {
             delta.created().forEach(own -> found.read(own, delta.snapshot().id()));
         }
         found.requireNoDoubledZeros();
+        if (found.falsePartition != null) {
+            throw Refusal.badRequest(found.falsePartition);
+        }
         // Arrow gives a row group no bound of over 4 KB, and PyIceberg then states those of the other groups.
         new Footers(warehouse)
                 .partlyUnbounded(found.texts.keySet())
@@ -77,6 +83,7 @@ public final class MisstatedFiles {
                                 if (live.entry().wasAddedBy(snapshotId)) {
                                     noteBounds(live, spec.schema());
                                     notePartition(live);
+                                    noteNulls(live, spec);
                                 }
                             }));
         } catch (Refusal _) {
@@ -133,6 +140,20 @@ public final class MisstatedFiles {
         }
         if (values.stream().anyMatch(MisstatedFiles::isFloatingZero)) {
             rowsByPartition.merge(values, live.entry().recordCount(), Long::sum);
+        }
+    }
+
+    /** Every transform but void maps nulls, and only those, to null. PyIceberg's add_files goes by the bounds alone. */
+    private void noteNulls(LiveFile live, PartitionSpec spec) {
+        for (int position = 0; position < spec.fields().size(); position++) {
+            PartitionField field = spec.fields().get(position);
+            Long nulls = live.nullsIn(field.sourceId());
+            boolean isNull = live.partition().get(position, Object.class) == null;
+            long rows = live.entry().recordCount();
+            if (nulls != null && !field.transform().isVoid() && (isNull ? nulls < rows : nulls > 0)) {
+                falsePartition = "The partition %s of %s is %s, but %d of its %d rows have a null there. Split the file"
+                        .formatted(field.name(), live.entry().path(), isNull ? "null" : "not null", nulls, rows);
+            }
         }
     }
 

@@ -34,7 +34,6 @@ import io.waybill.tables.manifest.Parents;
 import io.waybill.tables.manifest.WrittenSchema;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.IntactSpecs;
 import io.waybill.tables.state.KnownDirectories;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.SnapshotInfo;
@@ -409,7 +408,6 @@ public final class SentSnapshot {
             if (!isGone()) {
                 var _ = manifests.warehouse().read(sent.manifestList());
             }
-            IntactSpecs.removeAllButDefault(draft);
             snapshots.admit(draft, sent, List.of(), new Snapshots.Files(List.of(), Set.of(), source(), Map.of()));
         } else {
             Delta read = inspect(draft.lineage(), parentInRequest);
@@ -421,7 +419,6 @@ public final class SentSnapshot {
             Map<String, AvroFile> contents =
                     read.created().stream().collect(toMap(it -> it.manifest().path(), SentFiles.Contents::file));
             if (afterExpiry) {
-                IntactSpecs.removeAllButDefault(draft);
                 addOrphan(draft, formatVersion, requireNonNull(orphan), contents, uploads);
             } else {
                 LiveOnce.requireNoTwinKept(read, draft, sent.parentId(), manifests);

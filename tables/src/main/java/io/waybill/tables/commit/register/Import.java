@@ -2,6 +2,7 @@ package io.waybill.tables.commit.register;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.waybill.tables.commit.schema.ReadableBranches;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Gap;
 import io.waybill.protocol.Placeholders;
@@ -68,6 +69,7 @@ public final class Import implements Change {
     private final boolean repaired;
     private final boolean acceptsLoss;
     private final long epoch;
+    private final ReadableBranches readable;
     private final BooleanSupplier isOutOfTime;
     private final Once<Optional<Losses>> losses = new Once<>(this::search);
     private @Nullable Once<ImportedFiles> files;
@@ -96,6 +98,7 @@ public final class Import implements Change {
         this.acceptsLoss = acceptsLoss;
         this.warehouse = warehouse;
         this.locks = locks;
+        this.readable = ReadableBranches.ofFile(warehouse);
         this.epoch = Gap.epochOf(locks.ledger());
         this.snapshots = parentsFirst(metadata);
     }
@@ -175,6 +178,9 @@ public final class Import implements Change {
         }
         draft.raiseCounters(metadata.lastSequenceNumber(), metadata.nextRowId());
         metadata.refs().forEach(draft::setRef);
+        if (takenForCurrent().isPresent()) {
+            readable.requireRegistered(draft);
+        }
         metadata.snapshotLog().forEach(entry -> draft.logSnapshot(entry.snapshotId(), entry.timestampMillis()));
         metadata.previousFiles().forEach(entry -> draft.logMetadataFile(entry.file(), entry.timestampMillis()));
         for (StatisticsFile stats : metadata.statisticsFiles()) {

@@ -48,7 +48,7 @@ final class FormerTypes {
         return column == null
                 || (former.equals(NULL)
                         ? column.isOptional()
-                        : Promotions.allows(table, columnId, former, column.type()));
+                        : Promotions.widens(former, column.type()));
     }
 
     /** By field id, as of the version before this one. Most tables have none. */
@@ -100,7 +100,8 @@ final class FormerTypes {
     }
 
     private static long hashOfSchemas(Definition table) {
-        return ((long) table.schemaJson().hashCode() << Integer.SIZE) + table.schemaCount();
+        // The sign sets it apart from the hash of release 0.5.0, which took a date that became a timestamp for no loss.
+        return ((long) table.schemaJson().hashCode() << Integer.SIZE) - table.schemaCount();
     }
 
     private static SetMultimap<Integer, Type> read(Unpacker in) {
@@ -125,9 +126,7 @@ final class FormerTypes {
         }
         TableMetadata after = draft.definition().metadata();
         Map<Integer, Type> lost = lostBetween(before, after);
-        List<Integer> required = Promotions.unfilled(
-                        Promotions.nullsOf(before.metadata().schema()), after.schema())
-                .toList();
+        List<Integer> required = newlyRequired(before.metadata().schema(), after.schema());
         if (!lost.isEmpty() || !required.isEmpty()) {
             if (Encryption.isOn(before)) {
                 int id = lost.isEmpty()
@@ -146,6 +145,14 @@ final class FormerTypes {
         return lost;
     }
 
+    /** A column with an initial default is not needed in a file, so it counts if it loses that. */
+    private static List<Integer> newlyRequired(Schema before, Schema after) {
+        Map<Integer, Boolean> nulls = Promotions.nullsOf(before);
+        nulls.entrySet()
+                .removeIf(it -> !it.getValue() && before.findField(it.getKey()).initialDefaultLiteral() != null);
+        return Promotions.unfilled(nulls, after).toList();
+    }
+
     /** A dropped column that comes back is held to the newest schema that had it. */
     private static Map<Integer, Type> lostBetween(Definition before, TableMetadata after) {
         Map<Integer, Type> unmatched = Promotions.typesOf(after.schema());
@@ -156,7 +163,7 @@ final class FormerTypes {
         while (!unmatched.isEmpty() && earlier.hasNext()) {
             Promotions.typesOf(earlier.next()).forEach((id, then) -> {
                 Type now = unmatched.remove(id);
-                if (now != null && !Promotions.allows(after, id, then, now)) {
+                if (now != null && !Promotions.widens(then, now)) {
                     lost.put(id, then);
                 }
             });

@@ -1,5 +1,9 @@
 package io.waybill.tables.commit.schema;
 
+import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.SnapshotInfo;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -74,7 +78,9 @@ public final class NewFileTypes {
     }
 
     private Map<Footer, String> dataFooters(Set<Integer> required, TableMetadata table) {
-        return footers.withNulls(dataPaths.get(), RequiredValues.mayLack(required, table));
+        MissingValues missing = new MissingValues(required);
+        return footers.withNulls(
+                dataPaths.get(), footer -> missing.findIn(footer, table).isPresent());
     }
 
     /** @param draft with all updates applied */
@@ -82,8 +88,24 @@ public final class NewFileTypes {
         require(draft, Set.of());
     }
 
-    /** @param alsoRequired more columns that must have values, as those that became required before a register */
-    public void require(Draft draft, Set<Integer> alsoRequired) {
+    /**
+     * The same for the files of some snapshots. They also need values in the columns that were required already and that
+     * their own schemas do not require, as after a register.
+     *
+     * @param before null for a new table
+     */
+    public void require(Draft draft, Stream<SnapshotInfo> sent, @Nullable Definition before) {
+        Definition table = draft.definition();
+        require(
+                draft,
+                before == null
+                        ? Set.of()
+                        : sent.flatMap(it -> MissingValues.unknownTo(SnapshotSchema.of(it, table), table).stream())
+                                .filter(id -> MissingValues.isRequired(id, before))
+                                .collect(Collectors.toSet()));
+    }
+
+    private void require(Draft draft, Set<Integer> alsoRequired) {
         TableMetadata table = draft.definition().metadata();
         SetMultimap<Integer, Type> lost = FormerTypes.unreadableIn(draft);
         Set<Integer> required = Sets.union(removeNulls(lost), alsoRequired);
@@ -93,7 +115,7 @@ public final class NewFileTypes {
         if (!required.isEmpty()) {
             refuseAny(
                     dataFooters(required, table),
-                    footer -> RequiredValues.unfilled(footer, required, table)
+                    footer -> new MissingValues(required).findIn(footer, table)
                             .map(how -> how + ". To restore a sink, first make the column optional"));
         }
     }
@@ -129,6 +151,6 @@ public final class NewFileTypes {
                         footer.types(() -> Footers.mappingOf(table)),
                         column -> lost.get(column.getKey()).stream()
                                 .anyMatch(type -> Promotions.widens(column.getValue(), type)));
-        return Promotions.misread(suspects, table.schema(), table);
+        return Promotions.misread(suspects, table.schema());
     }
 }

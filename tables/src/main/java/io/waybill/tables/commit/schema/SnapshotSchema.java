@@ -49,7 +49,7 @@ public final class SnapshotSchema {
             return written.schemaId();
         }
         for (Schema files : ofFiles) {
-            Promotions.misread(Promotions.typesOf(files), current, table.metadata())
+            Promotions.misread(Promotions.typesOf(files), current)
                     .ifPresent(how -> {
                         throw Refusal.badRequest(
                                 "Snapshot %d would hold files in which %s. Give the column its type back, or replace all rows"
@@ -85,7 +85,7 @@ public final class SnapshotSchema {
             }
         }
         return !requiresDroppedColumn(written, files, current)
-                && Promotions.misread(Promotions.typesOf(files), written, table.metadata())
+                && Promotions.misread(Promotions.typesOf(files), written)
                         .isEmpty();
     }
 
@@ -105,12 +105,14 @@ public final class SnapshotSchema {
         return (knowsAllTypes || !hasOlderFiles)
                 && table.schemas()
                         .map(dropped)
-                        .allMatch(types -> Promotions.misread(types, written, table.metadata())
+                        .allMatch(types -> Promotions.misread(types, written)
                                 .isEmpty());
     }
 
     private static boolean shows(NestedField own, NestedField other) {
-        return own.name().equals(other.name()) && (own.isOptional() || other.isRequired());
+        return own.name().equals(other.name())
+                && (own.isOptional() || other.isRequired())
+                && ChangedDefaults.isKept(other, own);
     }
 
     /** Readers fail on a file that lacks a required column. */

@@ -1,5 +1,6 @@
 package io.waybill.tables.commit.validation;
 
+import io.waybill.tables.commit.schema.DroppedKeys;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.delta.SentFiles;
@@ -11,7 +12,6 @@ import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.IntactSpecs;
 import io.waybill.tables.state.RowKind;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -61,10 +61,13 @@ public final class DeleteReach {
         if (delta.snapshot().is(DataOperations.REPLACE)) {
             return;
         }
-        specsThatLoseRows(delta).forEach(spec -> IntactSpecs.remove(draft, spec));
         if (!delta.added().stream().allMatch(FileEntry::isData)) {
             requireTargetsUnchanged(delta, draft, parentId);
             requireRowsUnmoved(delta, draft, onto);
+            Definition table = draft.definition();
+            if (DroppedKeys.arePossibleIn(table.metadata())) {
+                DroppedKeys.refuse(decode(delta, table, FileEntry::deletesByEquality), table.metadata().schema());
+            }
         }
     }
 
@@ -105,17 +108,6 @@ public final class DeleteReach {
                 .toList();
     }
 
-    /** An insert may bring such rows back elsewhere. A sink's own deletes do not count: it writes in no other spec. */
-    private static Stream<Integer> specsThatLoseRows(Delta delta) {
-        List<Integer> written = dataSpecs(delta.added()).toList();
-        Predicate<FileEntry> isSinks =
-                deletes -> written.isEmpty() ? deletes.deletesByEquality() : written.equals(List.of(specOf(deletes)));
-        Stream<Integer> byDeletes = delta.added().stream()
-                .filter(file -> !file.isData() && !isSinks.test(file))
-                .map(DeleteReach::specOf);
-        return Stream.concat(dataSpecs(delta.removed()), byDeletes).distinct();
-    }
-
     /** A file that was plainly deleted may be named, as in Iceberg, since its rows are gone. */
     private static void requireTargetsUnchanged(Delta delta, Draft draft, @Nullable Long parentId) {
         Set<String> targets = new HashSet<>();
@@ -135,8 +127,8 @@ public final class DeleteReach {
 
     /**
      * A sink keeps the spec that it started with, while engines write the newest. Rows get there in more ways than a commit
-     * shows: by a replace, by a delete and an insert, or in another catalog. So any file of a later spec may hold them,
-     * unless theirs is known to be intact. Only a rewrite takes them to an earlier one, and that is noted.
+     * shows: by a replace, by a delete and an insert, or in another catalog. So any file of a later spec may hold them.
+     * Only a rewrite takes them to an earlier one, and that is noted.
      */
     private void requireRowsUnmoved(Delta delta, Draft draft, List<Manifest> onto) {
         Definition table = draft.definition();
@@ -147,10 +139,6 @@ public final class DeleteReach {
                 .filter(it -> isPartitioned(table, it))
                 .toList()) {
             boolean wasLeft = draft.lineage().rows().get(leftKey(draft, spec)) != null;
-            IntactSpecs.addIfNewest(draft, spec);
-            if (!wasLeft && IntactSpecs.contain(draft, spec)) {
-                continue;
-            }
             IntPredicate mayHaveMovedTo = other -> other > spec
                     || (other != spec && (wasLeft || other == table.metadata().defaultSpecId()));
             List<Manifest> elsewhere = onto.stream()
