@@ -122,7 +122,10 @@ class DeleteReachTest {
     @ValueSource(strings = {"main", "side"})
     void aSpecChangesUnderItsDeletesOnlyOnTheOwnersWord(String branch) {
         table.updateProperties().remove(REPARTITION).commit();
-        table.newRowDelta().addDeletes(deleteOf(7, table.spec())).toBranch(branch).commit();
+        table.newRowDelta()
+                .addDeletes(deleteOf(7, table.spec()))
+                .toBranch(branch)
+                .commit();
 
         assertThatThrownBy(this::evolve).hasMessageContainingAll("Stop its sinks", REPARTITION, "rewrite-all");
         assertThatThrownBy(table.updateSpec().removeField("part")::commit).hasMessageContaining(REPARTITION);

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
@@ -188,6 +193,37 @@ class DroppedBranchesTest extends OnOneTable {
         land(expiry);
 
         assertThat(table.refs()).isEmpty();
+    }
+
+    @Test
+    void theTagHoldsUpNoReplaceButLetsNoRefReturnToPartitionsOfAnotherType() {
+        table.updateSpec().addField("part").commit();
+        DataFile file = Lake.describe(table).withPartitionPath("part=1").build();
+        table.newAppend().appendFile(file).toBranch("aged").commit();
+        long head = table.snapshot("aged").snapshotId();
+        table.manageSnapshots().createTag("mine", head).commit();
+        table.manageSnapshots().removeBranch("aged").commit();
+        assertThat(TestCatalog.text(replaceWithTextPartitions())).contains("The tag mine cannot point to");
+        table.manageSnapshots()
+                .removeTag("mine")
+                .createTag("waybill-dropped-" + head, head)
+                .commit();
+
+        assertThat(replaceWithTextPartitions().status()).isEqualTo(200);
+
+        table.refresh();
+        Prepared tag = Prepared.of(
+                table, it -> it.manageSnapshots().createTag("back", head).commit());
+        assertThat(TestCatalog.text(commit(tag))).contains("The tag back cannot point to");
+    }
+
+    private Reply replaceWithTextPartitions() {
+        TableMetadata before = catalog.load(NAME.name());
+        Schema schema =
+                SchemaParser.fromJson(SchemaParser.toJson(before.schema()).replace("\"int\"", "\"string\""));
+        PartitionSpec spec = PartitionSpec.builderFor(schema).identity("part").build();
+        TableMetadata after = before.buildReplacement(schema, spec, before.sortOrder(), before.location(), Map.of());
+        return call(Operation.COMMIT_TABLE, Prepared.request(null, before, after));
     }
 
     @Test

@@ -6,7 +6,6 @@ import static org.apache.iceberg.TableProperties.DEFAULT_NAME_MAPPING;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.apache.iceberg.HasTableOperations;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Map;
@@ -19,6 +18,7 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
@@ -50,7 +50,10 @@ class UnchangedReadsTest extends OnOneTable {
         recreate(3);
         table.updateSchema()
                 .addColumn("v", Types.LongType.get())
-                .addColumn("leg", Types.StructType.of(optional(1, "v", Types.LongType.get()), optional(2, "kg", Types.LongType.get())))
+                .addColumn(
+                        "leg",
+                        Types.StructType.of(
+                                optional(1, "v", Types.LongType.get()), optional(2, "kg", Types.LongType.get())))
                 .commit();
     }
 
@@ -69,7 +72,10 @@ class UnchangedReadsTest extends OnOneTable {
         assertLands(replace(changed));
         assertRefused(setMain(newer), DEFAULT);
         assertRefused(setMain(old), DEFAULT);
-        assertRefused(commit(Prepared.of(table, t -> t.manageSnapshots().createBranch("b", old).commit())), DEFAULT);
+        assertRefused(
+                commit(Prepared.of(
+                        table, t -> t.manageSnapshots().createBranch("b", old).commit())),
+                DEFAULT);
 
         assertLands(replace(schema -> withDefault(schema, first)));
         assertLands(setMain(old));
@@ -167,7 +173,8 @@ class UnchangedReadsTest extends OnOneTable {
     @Test
     void theMappingOfImportedFilesGoesOnlyOnItsOwnersWord() throws IOException {
         importFile();
-        Consumer<Table> unset = t -> t.updateProperties().remove(DEFAULT_NAME_MAPPING).commit();
+        Consumer<Table> unset =
+                t -> t.updateProperties().remove(DEFAULT_NAME_MAPPING).commit();
 
         assertRefused(commit(Prepared.of(table, unset)), MOVED, "waybill.remap.enabled");
         table.updateProperties().set("waybill.remap.enabled", "true").commit();
@@ -188,7 +195,8 @@ class UnchangedReadsTest extends OnOneTable {
         table.manageSnapshots().replaceBranch(branch, first).commit();
         assertLands(alter(it -> it.deleteColumn(column)));
         assertRefused(setMain(deleted), KEY);
-        assertRefused(commit(Prepared.of(table, t -> t.newRowDelta().addDeletes(late).commit())), "in its key");
+        assertRefused(
+                commit(Prepared.of(table, t -> t.newRowDelta().addDeletes(late).commit())), "in its key");
     }
 
     @Test
@@ -358,7 +366,8 @@ class UnchangedReadsTest extends OnOneTable {
 
     /** Registers the table over itself, after a change that another catalog has made. */
     private Reply registerElsewhere(Consumer<Table> change, boolean acceptsLoss) {
-        TableMetadata changed = new Prepared(catalog.load(NAME.name()), table.io()).then(change).current();
+        TableMetadata changed =
+                new Prepared(catalog.load(NAME.name()), table.io()).then(change).current();
         String file = table.location() + "/metadata/00099-" + UUID.randomUUID() + ".metadata.json";
         TableMetadataParser.write(changed, table.io().newOutputFile(file));
         return catalog.owner.handle(new Request(

@@ -4,6 +4,7 @@ import static io.waybill.catalog.TestCatalog.json;
 import static io.waybill.catalog.TestCatalog.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.apache.iceberg.view.SQLViewRepresentation;
 import org.apache.iceberg.view.ViewMetadata;
 import org.apache.iceberg.view.ViewMetadataParser;
@@ -28,6 +29,47 @@ class ViewsAndTextTest extends OnOneTable {
                                         version.representations().getFirst())
                                 .sql())
                         .isEqualTo(view.schemasById().get(version.schemaId()).findColumnName(1)));
+    }
+
+    @Test
+    void aViewKeepsOnlyTheSchemasOfItsVersions() {
+        createView("{\"version.history.num-entries\": \"2\"}");
+        for (String column : List.of("b", "c", "d", "c")) {
+            replaceView(addSchema(9, column), addVersion(2, -1, "again " + column), makeCurrent(-1));
+        }
+
+        Reply reply = replaceView(addSchema(9, "a"), addVersion(2, -1, "a"), makeCurrent(-1));
+
+        ViewMetadata view = ViewMetadataParser.fromJson(json(reply).get("metadata"));
+        assertThat(view.schemasById()).containsOnlyKeys(3, 4);
+        assertThat(view.schema().findColumnName(1)).isEqualTo("a");
+    }
+
+    @Test
+    void aVersionOfASchemaThatHasGoneMeanwhileMayBeSentAgain() {
+        createView("{\"version.history.num-entries\": \"1\"}");
+        replaceView(addSchema(1, "rival"), addVersion(2, -1, "rival"), makeCurrent(-1));
+
+        Reply reply = catalog.send(
+                Operation.REPLACE_VIEW,
+                "v",
+                "{\"requirements\": [], \"updates\": [%s, %s]}".formatted(addVersion(2, 0, "b"), makeCurrent(-1)));
+
+        assertThat(reply.status()).isEqualTo(409);
+    }
+
+    @Test
+    void theLogOfAViewThatSwitchesAmongItsVersionsIsBounded() {
+        createView("{}");
+        Reply reply = replaceView(addVersion(2, 0, "b"), makeCurrent(-1));
+
+        for (int i = 0; i < 120; i++) {
+            reply = replaceView(makeCurrent(1 + i % 2));
+        }
+
+        ViewMetadata view = ViewMetadataParser.fromJson(json(reply).get("metadata"));
+        assertThat(view.history()).hasSize(102);
+        assertThat(view.history().getLast().versionId()).isEqualTo(view.currentVersionId());
     }
 
     @Test

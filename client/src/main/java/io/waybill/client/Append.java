@@ -49,6 +49,7 @@ final class Append implements AppendFiles {
     private final DataFileSet files = DataFileSet.create();
     private final Map<String, String> summary = new HashMap<>();
     private final List<Consumer<AppendFiles>> calls = new ArrayList<>();
+    private final ColumnTypes columns = new ColumnTypes();
     private @Nullable TableMetadata begun;
     private String branch = SnapshotRef.MAIN_BRANCH;
     private Consumer<String> delete;
@@ -80,6 +81,7 @@ final class Append implements AppendFiles {
                 ? file.copy()
                 : DataFiles.builder(spec).copy(file).withFirstRowId(null).build();
         files.add(copy);
+        columns.add(copy);
         return remember(append -> append.appendFile(copy));
     }
 
@@ -119,6 +121,7 @@ final class Append implements AppendFiles {
 
     @Override
     public AppendFiles appendManifest(ManifestFile manifest) {
+        columns.addUnseen();
         standard().appendManifest(manifest);
         return this;
     }
@@ -225,7 +228,7 @@ final class Append implements AppendFiles {
     private void requireFilesStillFit() {
         if (begun != null) {
             Specs.requireNoneReplaced(begun, table.definition());
-            ColumnTypes.requireStillRead(begun, table.definition());
+            columns.requireStillRead(begun, table.definition());
         }
     }
 

@@ -108,7 +108,7 @@ final class TransactionOperations implements TableOperations {
         if (base != null) {
             Specs.requireNoneReplaced(base, latest);
             if (addsFiles) {
-                ColumnTypes.requireStillRead(base, latest);
+                new ColumnTypes().requireStillRead(base, latest);
             }
             if (intent.lacksUpdates()) {
                 // Iceberg would apply only the steps that it has a builder for. So all go as built, or none.

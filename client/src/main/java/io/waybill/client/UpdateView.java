@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
@@ -24,6 +26,7 @@ final class UpdateView implements View {
     private final BooleanSupplier hasLanded;
     private final TableMetadata begun;
     private final PagedMetadata paged;
+    private final ColumnTypes columns = new ColumnTypes();
     private @Nullable Long fromSnapshotId;
     private String branch = SnapshotRef.MAIN_BRANCH;
     private boolean needsAll;
@@ -53,7 +56,14 @@ final class UpdateView implements View {
             case "validateFromSnapshot" -> fromSnapshotId = (Long) arguments[0];
             case "validateNoConflictingData", "validateNoConflictingDataFiles" -> mindsAppends = true;
             case "validateWith" -> needsAll = true;
-            case "appendFile", "appendManifest", "addFile", "addRows", "addDeletes", "rewriteFiles" -> addsFiles = true;
+            case "appendFile", "appendManifest", "addFile", "addRows", "addDeletes", "rewriteFiles" -> {
+                addsFiles = true;
+                if (arguments[0] instanceof DataFile file) {
+                    columns.add(file);
+                } else if (!(arguments[0] instanceof DeleteFile)) {
+                    columns.addUnseen();
+                }
+            }
             case "toBranch" -> branch = (String) arguments[0];
             default -> {}
         }
@@ -121,7 +131,7 @@ final class UpdateView implements View {
     private void requireFilesStillFit(TableMetadata now) {
         Specs.requireNoneReplaced(begun, now);
         if (addsFiles && !hasLanded.getAsBoolean()) {
-            ColumnTypes.requireStillRead(begun, now);
+            columns.requireStillRead(begun, now);
         }
     }
 

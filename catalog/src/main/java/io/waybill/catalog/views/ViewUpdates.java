@@ -2,6 +2,7 @@ package io.waybill.catalog.views;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import io.waybill.tables.Refusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,10 @@ final class ViewUpdates {
 
     private void add(ViewVersion version) {
         Schema schema = schemas.get(version.schemaId());
+        if (schema == null && version.schemaId() >= 0 && version.schemaId() < stored.lastKey()) {
+            // A rival's replace has expired its last version. A new try sends the schema along.
+            throw Refusal.conflict("The view no longer has schema " + version.schemaId());
+        }
         checkArgument(schema != null, "Cannot add version with unknown schema: %s", version.schemaId());
         int schemaId = idOf(schema);
         builder.addVersion(

@@ -116,13 +116,14 @@ public final class Views {
         byte[] key = Names.key(request.table());
         byte[] before = ViewRows.require(transaction.get(key), request.table());
         ViewMetadata base = ViewRows.metadata(before, ledger.rows());
-        ViewMetadata view = built(() -> {
+        ViewMetadata changed = built(() -> {
             change.requirements().forEach(requirement -> requirement.validate(base));
             return ViewUpdates.apply(base, change.updates());
         });
-        if (view.changes().isEmpty()) {
+        if (changed.changes().isEmpty()) {
             return new Outcome.Done(ViewRows.reply(before, ledger.rows()));
         }
+        ViewMetadata view = ViewHistory.trim(changed);
         requireAllowed(request, base.properties(), view);
         String file =
                 newFile(transaction, request.table(), view, request, new Territory(base.location(), base.properties()));

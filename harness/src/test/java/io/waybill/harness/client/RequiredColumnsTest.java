@@ -23,6 +23,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -101,6 +102,27 @@ class RequiredColumnsTest extends OnACluster {
         append(isNull);
 
         assertHolds(observed, missing, isNull);
+    }
+
+    /** A Flink sink's committer holds the table as it was at its last commit. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ourClientsValueLandsAcrossTheChangeAndItsNullDoesNot(boolean asRowDelta) {
+        DataFile first = write(FileFormat.PARQUET, 4);
+        append(first);
+        DataFile with = write(FileFormat.PARQUET, 5);
+        DataFile without = write(FileFormat.PARQUET, null);
+        List<Runnable> commits = Stream.of(with, without)
+                .<Runnable>map(file -> asRowDelta
+                        ? client().table(name).newRowDelta().addRows(file)::commit
+                        : client().table(name).newAppend().appendFile(file)::commit)
+                .toList();
+        requireInPlace();
+
+        commits.getFirst().run();
+
+        assertRefused(commits.getLast());
+        assertHolds(observed, first, with);
     }
 
     @Test

@@ -131,7 +131,8 @@ final class Job {
                 required(1, "id", Types.LongType.get(), wide ? "words ".repeat(8_000) : null),
                 optional(2, "part", Types.IntegerType.get()));
         PartitionSpec.Builder spec = PartitionSpec.builderFor(schema);
-        return catalog.buildTable(name, schema).withPartitionSpec((partitioned ? spec.identity("part") : spec).build())
+        return catalog.buildTable(name, schema)
+                .withPartitionSpec((partitioned ? spec.identity("part") : spec).build())
                 .withProperty("waybill.repartition.enabled", "true");
     }
 

@@ -387,7 +387,7 @@ public final class StandardCommit implements Change {
     private String advice(Draft draft, SnapshotInfo first, long headId, Reach needed) {
         try {
             RebaseRules.requireLineage(draft.lineage(), first.parentId(), headId, first.summary());
-            RebaseRules.requireSchema(draft.definition(), first.schemaId());
+            RebaseRules.requireSchema(draft.definition(), first.schemaId(), warehouse.checksDataFiles());
         } catch (Refusal _) {
             return "";
         }

@@ -57,9 +57,7 @@ public record Footer(List<Column> columns, BitSet nullable, boolean lacksBounds,
     }
 
     private <T> Map<Integer, T> byId(Supplier<NameMapping> mapping, IntFunction<@Nullable T> valueAt) {
-        IntFunction<@Nullable Integer> idAt = hasIds()
-                ? index -> columns.get(index).id
-                : mappedIds(mapping.get())::get;
+        IntFunction<@Nullable Integer> idAt = hasIds() ? index -> columns.get(index).id : mappedIds(mapping.get())::get;
         Map<Integer, T> values = new HashMap<>();
         for (int index = 0; index < columns.size(); index++) {
             Integer id = idAt.apply(index);

@@ -207,7 +207,7 @@ public final class Append implements Change {
 
         Written own = write(draft.definition());
         own.check.guard(uploads, corrections);
-        fileTypes.require(draft);
+        fileTypes.require(draft, request.schemaId());
         Listed parent = manifests.parents().get(draft.lineage(), headId);
         snapshots.build(
                 draft,
@@ -236,14 +236,14 @@ public final class Append implements Change {
         // A new schema can take a removed one's number, and the files may have been written with either.
         Schema removed = Definition.removedSchema(draft.lineage(), id);
         if (removed != null) {
-            RebaseRules.requireSchema(table, removed);
+            RebaseRules.requireSchema(table, removed, false);
         }
         if (id == table.metadata().currentSchemaId()) {
             return;
         }
         Schema kept = table.schema(id);
         if (kept != null) {
-            RebaseRules.requireSchema(table, kept);
+            RebaseRules.requireSchema(table, kept, manifests.warehouse().checksDataFiles());
         } else if (removed == null && (id < 0 || id > table.metadata().currentSchemaId())) {
             throw RebaseRules.schemaChanged("schema " + id + " is unknown");
         }

@@ -79,12 +79,15 @@ public final class DroppedBranches {
         }
     }
 
+    /** Whether the ref is a tag that keeps a dropped branch's head. */
+    public static boolean isKeepingTag(String name, SnapshotRef ref) {
+        return ref.isTag() && name.equals(TAG_PREFIX + ref.snapshotId());
+    }
+
     /** The tags that have kept a head for long enough. */
     public static List<String> lapsedTags(Draft draft) {
         return draft.refs().entrySet().stream()
-                .filter(it -> it.getValue().isTag()
-                        && it.getKey().equals(TAG_PREFIX + it.getValue().snapshotId())
-                        && FormerHeads.isAged(draft, it.getValue()))
+                .filter(it -> isKeepingTag(it.getKey(), it.getValue()) && FormerHeads.isAged(draft, it.getValue()))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -2,7 +2,6 @@ package io.waybill.tables.commit.compat;
 
 import static java.util.Objects.requireNonNullElse;
 
-import org.apache.iceberg.PartitionField;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
@@ -19,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.Schema;

@@ -1,8 +1,10 @@
 package io.waybill.tables.commit.definition;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Unpacker;
@@ -10,6 +12,7 @@ import io.waybill.protocol.Problem;
 import io.waybill.protocol.Promotions;
 import io.waybill.tables.Receipt;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.compat.DroppedBranches;
 import io.waybill.tables.manifest.Listed;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
@@ -18,6 +21,7 @@ import io.waybill.tables.memory.Reservation;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Entry;
+import io.waybill.tables.state.HeadTag;
 import io.waybill.tables.state.Lineage;
 import io.waybill.tables.state.ListKind;
 import io.waybill.tables.state.RowKind;
@@ -106,7 +110,7 @@ public final class DefinitionsInUse {
             }
         }
         if (!targets.isEmpty()) {
-            refs.values().forEach(ref -> targets.remove(ref.snapshotId()));
+            usersRefs(refs).values().forEach(ref -> targets.remove(ref.snapshotId()));
         }
         return targets;
     }
@@ -126,10 +130,26 @@ public final class DefinitionsInUse {
                 && !before.equals(table)
                 && !retyped(table, before.metadata().schema(), table.metadata().schema())
                         .isEmpty()) {
-            draft.refs().values().forEach(ref -> requireTypes(draft, baseOf(draft, ref.snapshotId()), before));
+            usersRefs(draft.refs())
+                    .forEach((name, ref) -> requireTypes(draft, name, baseOf(draft, ref.snapshotId()), before));
         }
-        movedTo.forEach(id -> requireTypes(draft, id, table));
+        if (!movedTo.isEmpty()) {
+            usersRefs(draft.refs()).forEach((name, ref) -> {
+                Long base = baseOf(draft, ref.snapshotId());
+                if (movedTo.contains(base)) {
+                    requireTypes(draft, name, base, table);
+                }
+            });
+        }
         Sets.union(movedTo, added).forEach(id -> requireSpecs(draft, id));
+    }
+
+    /** The catalog's own tags only keep files. They hold up no change, and so vouch for no snapshot. */
+    private static Map<String, SnapshotRef> usersRefs(Map<String, SnapshotRef> refs) {
+        return Maps.filterEntries(
+                refs,
+                it -> !HeadTag.is(it.getKey(), it.getValue())
+                        && !DroppedBranches.isKeepingTag(it.getKey(), it.getValue()));
     }
 
     /** Reading every snapshot would take too long, so the oldest stands for the past. */
@@ -174,7 +194,7 @@ public final class DefinitionsInUse {
     }
 
     /** Iceberg's library reads every partition with the type that its column has now. */
-    private void requireTypes(Draft draft, @Nullable Long snapshotId, Definition known) {
+    private void requireTypes(Draft draft, String ref, @Nullable Long snapshotId, Definition known) {
         SnapshotInfo snapshot = draft.lineage().snapshot(snapshotId);
         if (snapshot == null) {
             return;
@@ -187,8 +207,9 @@ public final class DefinitionsInUse {
         if (retyped(table, written, table.metadata().schema()).stream()
                 .anyMatch(specsOf(draft.lineage(), snapshot.id())::contains)) {
             throw Refusal.badRequest(
-                    "No branch or tag can point to snapshot %d: its partitions cannot be read with the type that their column would have"
-                            .formatted(snapshotId));
+                    "The %s %s cannot point to snapshot %d: its partitions cannot be read with the type that their column would have"
+                            .formatted(
+                                    requireNonNull(draft.refs().get(ref)).isTag() ? "tag" : "branch", ref, snapshotId));
         }
     }
 

@@ -489,7 +489,8 @@ public final class SentSnapshot {
             Uploads uploads) {
         Lineage table = draft.lineage();
         if (rebased) {
-            RebaseRules.requireSchema(draft.definition(), sent.schemaId());
+            RebaseRules.requireSchema(
+                    draft.definition(), sent.schemaId(), manifests.warehouse().checksDataFiles());
         }
         if (expiry.hasStruck(table)) {
             throw OrphanedSnapshot.cannotBeRemade(sent);

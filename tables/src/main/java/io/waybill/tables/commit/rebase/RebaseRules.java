@@ -83,20 +83,26 @@ public final class RebaseRules {
         return sent;
     }
 
-    /** Files that were written with one schema must be valid rows of the current one. */
-    public static void requireSchema(Definition table, @Nullable Integer schemaId) {
+    /**
+     * Files that were written with one schema must be valid rows of the current one.
+     *
+     * @param readsFiles whether the files themselves will be asked for nulls in a column that has become required
+     */
+    public static void requireSchema(Definition table, @Nullable Integer schemaId, boolean readsFiles) {
         if (schemaId != null && schemaId != table.metadata().currentSchemaId()) {
             Schema written = table.schema(schemaId);
             if (written == null) {
                 throw schemaChanged("schema " + schemaId + " is unknown");
             }
-            requireSchema(table, written);
+            requireSchema(table, written, readsFiles);
         }
     }
 
-    public static void requireSchema(Definition table, Schema written) {
-        List<String> errors = CheckCompatibility.writeCompatibilityErrors(
-                withoutDefaulted(table.metadata().schema(), written), written, false);
+    public static void requireSchema(Definition table, Schema written, boolean readsFiles) {
+        Schema current = withoutDefaulted(table.metadata().schema(), written);
+        List<String> errors = readsFiles
+                ? CheckCompatibility.typeCompatibilityErrors(current, written, false)
+                : CheckCompatibility.writeCompatibilityErrors(current, written, false);
         if (!errors.isEmpty()) {
             throw schemaChanged(errors.getFirst());
         }

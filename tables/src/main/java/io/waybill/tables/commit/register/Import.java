@@ -2,7 +2,6 @@ package io.waybill.tables.commit.register;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.waybill.tables.commit.schema.ReadableBranches;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.ledger.Gap;
 import io.waybill.protocol.Placeholders;
@@ -17,6 +16,7 @@ import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.commit.runs.RegisteredRuns;
 import io.waybill.tables.commit.runs.Repeats;
+import io.waybill.tables.commit.schema.ReadableBranches;
 import io.waybill.tables.files.Locations;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Territory;

@@ -61,12 +61,9 @@ public record DroppedKeys(Set<Integer> known, long oldestData) implements Misrea
 
     @Override
     public Optional<String> findIn(Manifest manifest, Definition table, Warehouse warehouse) {
-        return usedIn(manifest, table, warehouse).stream()
-                .findFirst()
-                .map(id -> """
+        return usedIn(manifest, table, warehouse).stream().findFirst().map(id -> """
                         equality deletes have the dropped column with the id %d in their key. Keep the column until its \
-                        sink has stopped and rewrite_data_files has run with rewrite-all and remove-dangling-deletes"""
-                        .formatted(id));
+                        sink has stopped and rewrite_data_files has run with rewrite-all and remove-dangling-deletes""".formatted(id));
     }
 
     /** The unknown columns in the keys of a manifest's live deletes. */

@@ -45,10 +45,7 @@ final class FormerTypes {
 
     private static boolean reads(TableMetadata table, int columnId, Type former) {
         Types.NestedField column = table.schema().findField(columnId);
-        return column == null
-                || (former.equals(NULL)
-                        ? column.isOptional()
-                        : Promotions.widens(former, column.type()));
+        return column == null || (former.equals(NULL) ? column.isOptional() : Promotions.widens(former, column.type()));
     }
 
     /** By field id, as of the version before this one. Most tables have none. */

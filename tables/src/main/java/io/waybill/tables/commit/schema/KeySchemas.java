@@ -72,8 +72,9 @@ public final class KeySchemas {
         }
         Set<Integer> staying = new HashSet<>();
         Set<Integer> going = new HashSet<>();
-        table.schemas().forEach(it -> (removed.contains(it.schemaId()) ? going : staying)
-                .addAll(it.idToName().keySet()));
+        table.schemas()
+                .forEach(it -> (removed.contains(it.schemaId()) ? going : staying)
+                        .addAll(it.idToName().keySet()));
         Set<Integer> keys = staying.containsAll(going) ? new HashSet<>() : keysBeyond(staying, draft, expired);
         Set<Integer> needed = new HashSet<>();
         table.schemas().takeWhile(_ -> !keys.isEmpty()).forEach(newest -> {

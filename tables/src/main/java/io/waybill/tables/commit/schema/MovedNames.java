@@ -83,8 +83,7 @@ record MovedNames(Map<Name, Integer> former, Set<Name> moved) implements Misread
                         .findFirst()
                         .map(name -> """
                                 the imported column %s would pass to another column, or to none. Choose another name, or \
-                                first run rewrite_data_files with rewrite-all. If that is meant, set %s=true for this change"""
-                                .formatted(name.text, ALLOWED));
+                                first run rewrite_data_files with rewrite-all. If that is meant, set %s=true for this change""".formatted(name.text, ALLOWED));
     }
 
     private Optional<Name> findIn(Footer footer) {

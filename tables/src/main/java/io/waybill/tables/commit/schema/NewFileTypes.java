@@ -1,9 +1,5 @@
 package io.waybill.tables.commit.schema;
 
-import io.waybill.tables.state.Definition;
-import io.waybill.tables.state.SnapshotInfo;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
@@ -14,17 +10,21 @@ import io.waybill.tables.commit.AppendOnly;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.footer.Footer;
 import io.waybill.tables.footer.Footers;
+import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Draft;
+import io.waybill.tables.state.SnapshotInfo;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a request's new files unless they show that they have none of the {@link FormerTypes} that the table cannot
@@ -83,15 +83,17 @@ public final class NewFileTypes {
                 dataPaths.get(), footer -> missing.findIn(footer, table).isPresent());
     }
 
-    /** @param draft with all updates applied */
-    public void require(Draft draft) {
-        require(draft, Set.of());
+    /** @param schemaId the one with which an append says that its files were written */
+    public void require(Draft draft, @Nullable Integer schemaId) {
+        Definition table = draft.definition();
+        require(draft, MissingValues.unknownTo(SnapshotSchema.of(schemaId, table), table));
     }
 
     /**
-     * The same for the files of some snapshots. They also need values in the columns that were required already and that
+     * For the files of some snapshots. They also need values in the columns that were required already and that
      * their own schemas do not require, as after a register.
      *
+     * @param draft with all updates applied
      * @param before null for a new table
      */
     public void require(Draft draft, Stream<SnapshotInfo> sent, @Nullable Definition before) {
@@ -115,7 +117,8 @@ public final class NewFileTypes {
         if (!required.isEmpty()) {
             refuseAny(
                     dataFooters(required, table),
-                    footer -> new MissingValues(required).findIn(footer, table)
+                    footer -> new MissingValues(required)
+                            .findIn(footer, table)
                             .map(how -> how + ". To restore a sink, first make the column optional"));
         }
     }

@@ -70,7 +70,8 @@ public final class ReadableBranches {
             }
             boolean isNew = !new Lineage(draft.tableId(), draft.lineage().rows().before()).retains(head.id());
             SnapshotInfo base = isNew ? draft.lineage().snapshot(draft.baseOf(head)) : head;
-            if (!lost.isEmpty() || !Objects.equals(head.schemaId(), schemaOf(draft).schemaId())) {
+            if (!lost.isEmpty()
+                    || !Objects.equals(head.schemaId(), schemaOf(draft).schemaId())) {
                 requireTypes(name, head, typesUnder(head, isNew, lost, before, draft), draft);
             }
             if (before != null && base != null && (isRedefined || !wasHead(base, draft))) {

@@ -49,19 +49,21 @@ public final class SnapshotSchema {
             return written.schemaId();
         }
         for (Schema files : ofFiles) {
-            Promotions.misread(Promotions.typesOf(files), current)
-                    .ifPresent(how -> {
-                        throw Refusal.badRequest(
-                                "Snapshot %d would hold files in which %s. Give the column its type back, or replace all rows"
-                                        .formatted(sent.id(), how));
-                    });
+            Promotions.misread(Promotions.typesOf(files), current).ifPresent(how -> {
+                throw Refusal.badRequest(
+                        "Snapshot %d would hold files in which %s. Give the column its type back, or replace all rows"
+                                .formatted(sent.id(), how));
+            });
         }
         return current.schemaId();
     }
 
     /** Null if it names none that the table has. */
     static @Nullable Schema of(SnapshotInfo snapshot, Definition table) {
-        Integer id = snapshot.schemaId();
+        return of(snapshot.schemaId(), table);
+    }
+
+    static @Nullable Schema of(@Nullable Integer id, Definition table) {
         Schema current = table.metadata().schema();
         return id == null ? null : id == current.schemaId() ? current : table.schema(id);
     }
@@ -85,8 +87,7 @@ public final class SnapshotSchema {
             }
         }
         return !requiresDroppedColumn(written, files, current)
-                && Promotions.misread(Promotions.typesOf(files), written)
-                        .isEmpty();
+                && Promotions.misread(Promotions.typesOf(files), written).isEmpty();
     }
 
     /**
@@ -105,8 +106,7 @@ public final class SnapshotSchema {
         return (knowsAllTypes || !hasOlderFiles)
                 && table.schemas()
                         .map(dropped)
-                        .allMatch(types -> Promotions.misread(types, written)
-                                .isEmpty());
+                        .allMatch(types -> Promotions.misread(types, written).isEmpty());
     }
 
     private static boolean shows(NestedField own, NestedField other) {

@@ -1,6 +1,5 @@
 package io.waybill.tables.commit.schema;
 
-import java.util.Set;
 import com.google.common.collect.Maps;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
@@ -12,6 +11,7 @@ import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.SinkCheckpoint;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 
@@ -39,7 +39,7 @@ final class SpecChanges {
         @Override
         public Optional<String> findIn(Manifest manifest, Definition table, Warehouse warehouse) {
             boolean found = FileEntry.readAll(manifest, AvroFile.fetch(manifest.path(), warehouse)).stream()
-                            .anyMatch(entry -> entry.isLive() && entry.deletesByEquality());
+                    .anyMatch(entry -> entry.isLive() && entry.deletesByEquality());
             return found ? Optional.of(manifest.path()) : Optional.empty();
         }
     }

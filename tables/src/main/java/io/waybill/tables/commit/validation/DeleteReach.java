@@ -1,10 +1,10 @@
 package io.waybill.tables.commit.validation;
 
-import io.waybill.tables.commit.schema.DroppedKeys;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.delta.SentFiles;
 import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.commit.schema.DroppedKeys;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
@@ -66,7 +66,9 @@ public final class DeleteReach {
             requireRowsUnmoved(delta, draft, onto);
             Definition table = draft.definition();
             if (DroppedKeys.arePossibleIn(table.metadata())) {
-                DroppedKeys.refuse(decode(delta, table, FileEntry::deletesByEquality), table.metadata().schema());
+                DroppedKeys.refuse(
+                        decode(delta, table, FileEntry::deletesByEquality),
+                        table.metadata().schema());
             }
         }
     }
