@@ -30,7 +30,7 @@ paths:
       summary: Add data files on top of whatever the branch holds
       description: The catalog writes the manifests and the manifest list. The cost is bounded, however long the history.
       parameters:
-        - $ref: '#/components/parameters/Key'
+        - $ref: '#/components/parameters/RequiredKey'
         - $ref: '#/components/parameters/Rebase'
         - $ref: '#/components/parameters/Held'
         - $ref: '#/components/parameters/Intent'
@@ -72,7 +72,7 @@ paths:
         Each part follows the rules of `append`. The answers and their headers are the same too, and a receipt is the first
         table's. If only some parts have landed before, by their snapshot ids or writers' sequences, the answer is a 422.
       parameters:
-        - $ref: '#/components/parameters/Key'
+        - $ref: '#/components/parameters/RequiredKey'
         - $ref: '#/components/parameters/Rebase'
         - $ref: '#/components/parameters/Held'
         - $ref: '#/components/parameters/Intent'
@@ -519,6 +519,12 @@ components:
       description: |
         A UUIDv7 that, when it is decided, is less than 24 hours old and at most 5 minutes ahead. The request takes effect at
         most once under it. For 24 hours from that decision a resend gets the first outcome, even a refusal.
+      schema: { type: string, format: uuid }
+    RequiredKey:
+      name: Idempotency-Key
+      in: header
+      required: true
+      description: As `Key`. A request without one gets 422.
       schema: { type: string, format: uuid }
     Rebase:
       name: Waybill-Rebase

@@ -277,12 +277,18 @@ public final class Catalog {
     }
 
     private Reply change(Request request) {
+        boolean isAppend =
+                request.operation() == Operation.APPEND || request.operation() == Operation.APPEND_TRANSACTION;
+        if (isAppend && request.caller().key() == null) {
+            // Not a 400, which would let the sender delete files that it has also sent under a key, or to 0.5.0.
+            throw new Refusal(
+                    Problem.UNPROCESSABLE,
+                    "An append needs the header Idempotency-Key, with a UUIDv7 that its resends repeat. Nothing was changed now");
+        }
         Body body = Body.parse(request.body());
         Fingerprint fingerprint = Fingerprint.of(request, body.json());
         Long snapshotMillis = TableWrites.snapshotMillis(body.json());
-        boolean addsSnapshot = snapshotMillis != null
-                || request.operation() == Operation.APPEND
-                || request.operation() == Operation.APPEND_TRANSACTION;
+        boolean addsSnapshot = isAppend || snapshotMillis != null;
         Decision decision = decider.decide(
                 request.caller(),
                 fingerprint,

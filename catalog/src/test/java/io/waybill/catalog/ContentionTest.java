@@ -71,7 +71,7 @@ class ContentionTest {
                         catalog.request(Operation.LOAD_CHANGES, "t", "", catalog.caller("shared", null, null)));
                 String body = TestCatalog.appendOf(catalog.newFile(0)).toString();
                 catalog.owner.handle(
-                        catalog.request(Operation.APPEND, "t", body, catalog.caller("shared", null, null)));
+                        catalog.request(Operation.APPEND, "t", body, catalog.caller("shared", catalog.newKey(), null)));
                 Platform.system().after(Duration.ofMillis(5)).join();
             }
             if (thread == 0) {

@@ -149,7 +149,7 @@ class ForgottenGuardsTest extends OnOneTable {
     @Test
     void anAppendWithoutAKeyIsRefusedThoughItsFileHasBeenDeleted() {
         DataFile file = file(table);
-        call(Operation.APPEND, appendOf(file), null, null);
+        call(Operation.APPEND, appendOf(file));
         table.newDelete().deleteFile(file).commit();
 
         assertThat(call(Operation.APPEND, appendOf(file), null, null).status()).isEqualTo(422);

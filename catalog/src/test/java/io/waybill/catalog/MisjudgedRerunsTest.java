@@ -118,7 +118,7 @@ class MisjudgedRerunsTest extends OnOneTable {
 
     @Test
     void aKeylessAppendThatIsResentADayLaterBringsNoDeletedRowsBack() {
-        call(Operation.APPEND, appendOf(rows), null, null);
+        call(Operation.APPEND, appendOf(rows));
         table.newDelete().deleteFile(rows).commit();
         catalog.advance(Duration.ofHours(30));
 

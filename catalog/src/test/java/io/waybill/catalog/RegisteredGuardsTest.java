@@ -62,7 +62,7 @@ class RegisteredGuardsTest extends OnOneTable {
         registerAgain();
 
         assertKnownAsARerun(call(Operation.APPEND, append));
-        assertKnownAsARerun(withoutKey(appendOf(first)));
+        assertRefusedWithoutKey(appendOf(first));
         landsAfterTheCleanUp(appendOf(first));
     }
 
@@ -71,7 +71,7 @@ class RegisteredGuardsTest extends OnOneTable {
         lands(append);
         registerAgain();
 
-        Reply reply = withoutKey(append);
+        Reply reply = call(Operation.APPEND, append);
 
         assertThat(reply.status()).as(TestCatalog.text(reply)).isEqualTo(200);
         assertThat(reply.headers()).containsEntry(Headers.REPLAYED, "true").containsEntry(Headers.SNAPSHOT_ID, "1001");
@@ -92,22 +92,19 @@ class RegisteredGuardsTest extends OnOneTable {
         for (ObjectNode both : new ObjectNode[] {appendOf(file(table)).put("snapshot-id", 7), appendOf(file(table))}) {
             assertThat(catalog.send(Operation.APPEND, "other", both.toString()).status())
                     .isEqualTo(200);
-            assertLanded(withoutKey(both));
+            lands(both);
         }
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The append's witness stays with the table that left",
-            withExceptions = AssertionError.class)
     void noKeylessResendBringsADeletedFileBackDaysLater() {
-        assertLanded(withoutKey(appendOf(first)));
+        lands(appendOf(first));
         delete(first);
         expireBehind(last);
         registerAgain();
         catalog.advance(Duration.ofDays(3));
 
-        assertKnownAsARerun(withoutKey(appendOf(first)));
+        assertRefusedWithoutKey(appendOf(first));
     }
 
     @Test
@@ -132,8 +129,9 @@ class RegisteredGuardsTest extends OnOneTable {
         lands(append);
     }
 
-    private Reply withoutKey(ObjectNode body) {
-        return call(Operation.APPEND, body, null, null);
+    private void assertRefusedWithoutKey(ObjectNode body) {
+        assertThat(call(Operation.APPEND, body, null, null).status()).isEqualTo(422);
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(1);
     }
 
     private void lands(ObjectNode body) {

@@ -114,7 +114,7 @@ public final class Decider {
                 basis,
                 caller.principal().name(),
                 null,
-                isSpare ? new KeylessSending(own, fingerprint, ledger.rows()) : null);
+                isSpare);
         CompletableFuture<Void> mine = new CompletableFuture<>();
         if (running.putIfAbsent(ticket.key(), mine) != null) {
             awaitTwins(ticket.key(), mine);
@@ -219,11 +219,6 @@ public final class Decider {
     private static @Nullable UUID sentKey(Caller caller) {
         UUID key = caller.key() == null ? null : Keys.parse(caller.key().strip());
         return key == null ? null : KeySpace.stored(key, caller.principal());
-    }
-
-    /** Whether a request without a key is too old for its snapshot's time to stand in for one. */
-    public boolean isAged(Caller caller, @Nullable Long snapshotMillis) {
-        return caller.key() == null && snapshotMillis != null && isPastLifetime(snapshotMillis);
     }
 
     /**

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param basis the access rules that allowed it
  * @param principal whom its events name
  * @param intent its sender's words for it, by which the key's other holders tell a rebuild from another change
- * @param keyless null if the request's other sendings have this key too
+ * @param isSpare whether the key is this sending's alone, so that nothing ties it to the request's other sendings
  */
 public record Ticket(
         UUID key,
@@ -29,11 +29,11 @@ public record Ticket(
         List<? extends Condition> basis,
         String principal,
         @Nullable String intent,
-        @Nullable KeylessSending keyless) {
+        boolean isSpare) {
     private static final int MAX_INTENT_LENGTH = 512;
 
     public Ticket(UUID key, long fingerprint, List<Condition.StartsWith> basis) {
-        this(key, fingerprint, basis, "", null, null);
+        this(key, fingerprint, basis, "", null, false);
     }
 
     public Ticket(UUID key, long fingerprint) {
@@ -44,7 +44,7 @@ public record Ticket(
     public Ticket withIntent(@Nullable String sent) {
         return sent == null || sent.length() > MAX_INTENT_LENGTH
                 ? this
-                : new Ticket(key, fingerprint, basis, principal, sent, keyless);
+                : new Ticket(key, fingerprint, basis, principal, sent, isSpare);
     }
 
     /** Starts one try at the request, which applies only while it is still allowed. */

@@ -27,7 +27,6 @@ public final class Transaction {
     private final List<Condition> conditions = new ArrayList<>();
     private final List<Edit> edits = new ArrayList<>();
     private final List<byte[]> events = new ArrayList<>();
-    private List<Edit> fencing = List.of();
 
     public Transaction(Rows rows) {
         this(rows, "");
@@ -105,18 +104,13 @@ public final class Transaction {
         events.clear();
     }
 
-    /** The only edits that a refusal may have: those that keep other sendings of its request from landing. */
-    void fenceOut(List<Edit> others) {
-        fencing = others;
-    }
-
     public Command command(Command.@Nullable Claim claim) {
         // A client deletes its files at a refusal, so one that changed a table would break it.
         Invariant.check(
                 claim == null || (edits.isEmpty() && events.isEmpty()) || !Outcome.isRefusal(claim.outcome()),
                 "A refusal must change no row");
         if (events.isEmpty()) {
-            return new Command(claim, conditions, edits.isEmpty() ? fencing : edits);
+            return new Command(claim, conditions, edits);
         }
         return new Command(claim, conditions, plus(edits, Announcement.of(principal, events)));
     }

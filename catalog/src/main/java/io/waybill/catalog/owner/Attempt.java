@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import io.waybill.catalog.Platform;
 import io.waybill.catalog.keys.Decision;
-import io.waybill.catalog.keys.KeylessSending;
 import io.waybill.catalog.keys.Outcome;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.catalog.names.LeftGrants;
@@ -235,7 +234,6 @@ final class Attempt {
         drafts.values().forEach(draft -> draft.readClock(platform.currentTimeMillis()));
         targets.forEach(target -> Optional.ofNullable(drafts.get(target.lane()))
                 .ifPresent(draft -> draft.findWindowBy(target.windows(ledger.rows()))));
-        KeylessSending keyless = keylessAppend();
         try {
             Refusal foregone = commit.refusal();
             if (foregone != null) {
@@ -251,8 +249,8 @@ final class Attempt {
             if (commit.aged()) {
                 throw new Refusal(
                         Problem.KEY_EXPIRED,
-                        "The commit's snapshot is over 24 hours old, so it may have landed or been refused before. It was"
-                                + " not applied now. Check the client's clock, or send an Idempotency-Key");
+                        "The commit's snapshot is over 24 hours old or over 7 days ahead, so it may have landed or been refused"
+                                + " before. It was not applied now. Check the client's clock, or send an Idempotency-Key");
             }
             Target only = targets.getFirst();
             if (targets.size() == 1 && only.changesNothing(drafts.get(only.lane()))) {
@@ -270,7 +268,7 @@ final class Attempt {
             tips.forEach(
                     (lane, tip) -> transaction.edit(secondNames.admit(tip.table(), requireNonNull(drafts.get(lane)))));
             drafts.values().forEach(DoomedFiles::requireNoneIn);
-            if (inFlight.isForfeited(commit) || (keyless != null && keyless.isForfeited(transaction))) {
+            if (inFlight.isForfeited(commit)) {
                 throw Refusal.cannotTell(
                         "Another request with some of the same files has just been refused, and its sender may delete them");
             }
@@ -293,22 +291,9 @@ final class Attempt {
             made.clear();
             transaction.discardEdits();
             Refusal safe = safeToActOn(refusal, drafts);
-            if (keyless != null && safe.invitesCleanUp()) {
-                keyless.forfeitOthers(transaction, ledger.now());
-            }
             lostRace = safe.isLostRace();
             return Decision.fresh(Outcome.refused(safe));
         }
-    }
-
-    /** Other keyless commits add no files, and two that are alike may well come from different senders. */
-    private @Nullable KeylessSending keylessAppend() {
-        KeylessSending sending = commit.ticket().keyless();
-        return sending == null
-                        || targets.stream()
-                                .allMatch(it -> it.change().additions().isEmpty())
-                ? null
-                : sending;
     }
 
     private void takeNames(Map<Lane, TableState> made) {
@@ -389,7 +374,8 @@ final class Attempt {
         if (commit.aged()) {
             return new Refusal(
                     Problem.KEY_EXPIRED,
-                    "The commit is over 24 hours old and may have landed before. " + refusal.reason());
+                    "The commit is over 24 hours old or over 7 days ahead, and may have landed before. "
+                            + refusal.reason());
         }
         if (commit.caller().denial() != null && lookUps() > MAX_DENIED_LOOK_UPS) {
             return mayBeLive(refusal);

@@ -306,9 +306,6 @@ final class Target {
                     before == null ? null : Placement.of(before.metadata()),
                     Placement.of(draft.definition().metadata()));
         }
-        if (caller.key() == null) {
-            repeats.requireNoResend(draft);
-        }
         repeats.record(draft, extras);
         if (change.naming() == TableChange.Naming.RELEASE) {
             new LeftGrants(transaction, name)

@@ -111,6 +111,11 @@ public final class TableWrites {
                 .orElse(null);
     }
 
+    /** Whether a commit without a key adds a snapshot whose time is too far off to stand in for one. It must not land. */
+    private static boolean isAged(Ticket ticket, @Nullable JsonNode body) {
+        return ticket.isSpare() && snapshotMillis(body) != null;
+    }
+
     /** The updates in the body of a commit or a transaction, as they were sent. */
     public static Stream<JsonNode> updatesOf(@Nullable JsonNode body) {
         if (body == null) {
@@ -121,13 +126,13 @@ public final class TableWrites {
     }
 
     public Decision commitTable(Request request, JsonNode body, Ticket ticket) {
-        boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
+        boolean aged = isAged(ticket, body);
         UpdateTableRequest update = Refusal.ifInvalid(() -> parseCommit(body));
         return commit(request, ticket, List.of(standard(request, request.table(), update, body, aged, true)), aged);
     }
 
     public Decision commitTransaction(Request request, JsonNode body, Ticket ticket) {
-        boolean aged = decider.isAged(request.caller(), snapshotMillis(body));
+        boolean aged = isAged(ticket, body);
         List<UpdateTableRequest> updates =
                 Refusal.ifInvalid(() -> JsonUtil.getObjectList("table-changes", body, TableWrites::parseCommit));
         if (updates.isEmpty() && flag(body, "already-committed")) {
@@ -254,7 +259,7 @@ public final class TableWrites {
                     request.caller().deny(refusal.reason()),
                     changes,
                     new Uploads(warehouse),
-                    decider.isAged(request.caller(), snapshotMillis(body))));
+                    isAged(ticket, body)));
         } catch (Refusal _) {
             Refusal inDoubt =
                     Refusal.cannotTell(refusal.reason() + ". Its files could not be checked, and may be live");

@@ -81,6 +81,9 @@ record Rest(HttpClient http, URI node, Map<String, String> headers) {
                 .timeout(Duration.ofMinutes(1))
                 .method(method, BodyPublishers.ofString(body));
         headers.forEach(request::header);
+        if (path.endsWith("/append") && !headers.containsKey(Headers.KEY)) {
+            request.header(Headers.KEY, newKey()); // The append routes take nothing without one.
+        }
         return http.sendAsync(request.build(), BodyHandlers.ofString())
                 .thenApply(response -> new Answer(response.statusCode(), response.body(), response.headers()));
     }

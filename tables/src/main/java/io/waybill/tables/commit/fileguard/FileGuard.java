@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Sets;
 import io.waybill.ledger.Condition;
@@ -17,7 +16,6 @@ import io.waybill.tables.commit.runs.SinkCheckpoints;
 import io.waybill.tables.state.Ancestry.Answer;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Lineage;
-import io.waybill.tables.state.Origin;
 import io.waybill.tables.state.Originals;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.SnapshotInfo;
@@ -30,7 +28,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -204,29 +201,6 @@ public final class FileGuard {
                 .findFirst()
                 .filter(last -> last.fate != Fate.ADDED && snapshotIds.contains(last.snapshotId))
                 .isPresent();
-    }
-
-    /** Refuses files that a branch was lately given, whatever has become of them since. */
-    public static void requireNeverAdded(Lineage table, @Nullable String branch, List<String> files) {
-        Originals originals = new Originals(table);
-        for (Lineage taker : Iterables.concat(List.of(table), originals.tables())) {
-            for (String file : files) {
-                for (Event event : read(taker, FileId.of(file))) {
-                    if (event.fate == Fate.ADDED
-                            && (taker.equals(table) || originals.had(event.snapshotId))
-                            && Objects.equals(
-                                    branch, Origin.of(taker, event.snapshotId).branch())) {
-                        throw mayBeResent(event.snapshotId, file);
-                    }
-                }
-            }
-        }
-    }
-
-    public static Refusal mayBeResent(long snapshotId, String file) {
-        return Refusal.cannotTell(
-                "Snapshot %d has added %s before, so this may be a resend. To add it again, send an Idempotency-Key"
-                        .formatted(snapshotId, file));
     }
 
     /** Whether any snapshot has added or removed a file in the last day. */

@@ -9,7 +9,6 @@ import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.Addition;
 import io.waybill.tables.commit.Change;
 import io.waybill.tables.commit.Confined;
-import io.waybill.tables.commit.Snapshots;
 import io.waybill.tables.commit.fileguard.Census;
 import io.waybill.tables.commit.fileguard.FileGuard;
 import io.waybill.tables.files.Warehouse;
@@ -314,28 +313,6 @@ public final class Repeats {
 
     private static Refusal twice(Run run) {
         return Refusal.cannotTell(run.describe() + " is in the commit twice");
-    }
-
-    /**
-     * Refuses a request without a key that may be a resend. An append that names no snapshot and no run has only its
-     * files to be known by, so one of them is recorded for good.
-     */
-    public void requireNoResend(Draft draft) {
-        Runs runs = new Runs(draft.lineage());
-        for (Addition addition : additions) {
-            if (addition.source() != null || named(addition).findAny().isPresent()) {
-                continue;
-            }
-            List<String> files = addition.files().get().added();
-            FileGuard.requireNeverAdded(before(draft.lineage()), addition.branch(), files);
-            files.stream().min(String::compareTo).ifPresent(file -> {
-                Run witness = Run.witness(Snapshots.sourceOf(addition.branch() + "\0" + file));
-                runs.snapshotsOf(witness).findFirst().ifPresent(earlier -> {
-                    throw FileGuard.mayBeResent(earlier, file);
-                });
-                runs.record(witness, addition.snapshotId());
-            });
-        }
     }
 
     public RefusalGuard refusalGuard() {
