@@ -6,11 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Condition;
-import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyTag;
 import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
+import io.waybill.tables.Refusal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The grants that a table, view or namespace left on its name when it was renamed, dropped or unregistered. They were meant
- * for it, so no other gets the name while they last, unless it is swapped in.
+ * for it, so no other gets the name while they last.
  *
  * <p>Every grant on a free name counts as left, unless it was <em>promised</em> to the next of that name. Its mark says
  * only what it was for, and releases up to 0.4.0 wrote none.
@@ -104,35 +104,21 @@ public record LeftGrants(Transaction transaction, Name name) {
         }
     }
 
-    /** A rename is the second half of a swap if it stays in its namespace, and its principal freed the name in the last day. */
     public static void rename(
             Transaction transaction, TableIdentifier from, TableIdentifier to, @Nullable String uuid, Caller caller) {
         new LeftGrants(transaction, from).leave(uuid, caller);
-        LeftGrants found = new LeftGrants(transaction, to);
-        if (from.namespace().equals(to.namespace()) && found.wasJustFreedBy(caller)) {
-            found.marks().forEach(mark -> transaction.delete(mark.key()));
-            found.forgetPromises();
-        } else {
-            found.admit(uuid);
-        }
-    }
-
-    private boolean wasJustFreedBy(Caller caller) {
-        byte[] note = transaction.uncheckedRows().note(prefix(name).pack());
-        return Arrays.equals(note, rowOf(caller.principal().id()));
+        new LeftGrants(transaction, to).admit(uuid);
     }
 
     /** Marks the name's grants, as it becomes free. The UUID is null only if the transaction is already stale. */
     public void leave(@Nullable String uuid, Caller caller) {
         if (mark(requireNonNullElse(uuid, ""))) {
-            transaction.edit(List.of(
-                    new Edit.Note(prefix(name).pack(), rowOf(caller.principal().id()))));
             new LastUsers(name.ofTable(), requireNonNullElse(uuid, ""))
                     .note(transaction, caller.principal(), grantees());
         }
     }
 
-    /** The same for a namespace, which has no UUID and is never swapped. */
+    /** The same for a namespace, which has no UUID. */
     void leave() {
         var _ = mark("");
     }
@@ -163,11 +149,21 @@ public record LeftGrants(Transaction transaction, Name name) {
             }
             transaction.delete(mark.key());
         }
-        forgetPromises();
+        holdersUnder(promises()).forEach(holder -> transaction.delete(promiseKey(holder)));
     }
 
-    private void forgetPromises() {
-        holdersUnder(promises()).forEach(holder -> transaction.delete(promiseKey(holder)));
+    /** Refuses to overwrite a table with another UUID while it has grants, which can end only while the name is free. */
+    public void requireNoneForAnother(long replacedId, String uuid) {
+        if (uuid.equalsIgnoreCase(Uuids.of(transaction, replacedId))) {
+            return;
+        }
+        // As a condition, so that no grant comes between this look and the overwrite.
+        var _ = transaction.get(GrantKeys.version());
+        if (grantees().stream().anyMatch(holder -> !holder.equals(transaction.principal()))) {
+            throw Refusal.badRequest(
+                    "The grants on %s would open the file's table, which has another UUID. Drop %1$s or revoke them first"
+                            .formatted(name));
+        }
     }
 
     /** Those that must end before a principal uses the name again. */

@@ -341,9 +341,15 @@ final class Target {
 
     /** @throws LeftGrants.InTheWay if an earlier table's grants would open the one that it has made */
     void takeName(TableState table, Transaction transaction) {
-        if (creates() && namedId == null) {
-            new LeftGrants(transaction, name())
-                    .admit(table.definition().metadata().uuid());
+        if (!creates()) {
+            return;
+        }
+        LeftGrants grants = new LeftGrants(transaction, name());
+        String uuid = table.definition().metadata().uuid();
+        if (namedId == null) {
+            grants.admit(uuid);
+        } else {
+            grants.requireNoneForAnother(namedId, uuid);
         }
     }
 

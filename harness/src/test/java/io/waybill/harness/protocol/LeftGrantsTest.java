@@ -88,36 +88,55 @@ class LeftGrantsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aViewsPassOnlyInASwap(boolean isDropped) {
+    void aViewsOpenNoLaterView(boolean isSwappedIn) {
         free("drop");
         grantAgain();
         createView("t");
-        createView("rebuilt");
-        admin.renameView(name("t"), name("old"));
-        admin.renameView(name("rebuilt"), name("t"));
         assertThat(loads("views")).containsOnly(200);
 
-        if (isDropped) {
-            admin.dropView(name("t"));
+        if (isSwappedIn) {
+            createView("rebuilt");
+            admin.renameView(name("t"), name("old"));
+            admin.renameView(name("rebuilt"), name("t"));
         } else {
-            admin.renameView(name("t"), name("older"));
+            admin.dropView(name("t"));
+            createView("t");
         }
-        createView("t");
 
         assertThat(loads("views")).containsOnly(403);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rename", "drop"})
-    void theyPassToATableThatIsSwappedIn(String departure) {
-        for (int night = 0; night < 2; night++) {
-            create("rebuilt");
-            free(departure);
-            admin.renameTable(name("rebuilt"), name("t"));
-            admin.dropTable(name("old"), false);
+    @ValueSource(strings = {"rename", "drop", "purge"})
+    void theyOpenNoTableThatIsSwappedIn(String departure) {
+        create("unrelated");
+        free(departure);
 
-            assertThat(loads("tables")).containsOnly(200);
-        }
+        admin.renameTable(name("unrelated"), name("t"));
+
+        assertThat(loads("tables")).containsOnly(403);
+    }
+
+    @Test
+    void aGrantThatIsSetBetweenTheRenamesOpensTheRebuiltTable() {
+        create("rebuilt");
+        free("rename");
+        grantAgain();
+
+        admin.renameTable(name("rebuilt"), name("t"));
+
+        assertThat(loads("tables")).containsOnly(200);
+    }
+
+    @Test
+    void aRegisterOverwritesTheirTableOnlyWithItself() {
+        assertThat(overwriteWith(createAndDrop("other")).error()).startsWith("400");
+
+        assertThat(overwriteWith(file).status()).isEqualTo(200);
+        assertThat(loads("tables")).containsOnly(200);
+
+        cluster.waybill("grant", "revoke", team, "--table", team + ".t");
+        assertThat(overwriteWith(createAndDrop("another")).status()).isEqualTo(200);
     }
 
     @Test
@@ -245,6 +264,11 @@ class LeftGrantsTest {
                         .isEqualTo(200);
             default -> admin.dropTable(name("t"), how.equals("purge"));
         }
+    }
+
+    private Rest.Answer overwriteWith(String metadata) {
+        return asAdmin().post("/v1/namespaces/" + team + "/register", """
+                {"name": "t", "metadata-location": "%s", "overwrite": true}""".formatted(metadata));
     }
 
     private String create(String name) {

@@ -100,6 +100,7 @@ class SignedAccessTest {
 
         rename("t", team, "old");
         assertThat(signs(loaded, fileIn(loaded))).as("between the renames").isTrue();
+        waybill("grant", "set", team, "read", "--table", team + ".t");
         rename("rebuilt", team, "t");
 
         assertThat(signs(loaded, fileIn(loaded))).isTrue();
