@@ -21,8 +21,8 @@ A register took any file for the table. The one exception was a window's file ov
 A later file may lack a head because it has expired there. So a missing head counts only if the file has not reached its sequence number, or has given that number to another snapshot.
 On format 1 the times decide.
 
-Commits of other kinds go by `LastChange`. A file that shows other refs or another definition is refused if it is no later than the table's last commit, or if its metadata log passes that time without an entry.
-Comparing the content first is what lets an untouched table be imported again. A fork whose log no longer reaches back that far passes, unless the heads give it away.
+Commits of other kinds go by `LastChange`. Until 0.5.0 a file that showed other refs or another definition was refused only on evidence: if it was no later than the table's last commit, or if its metadata log passed that time without an entry.
+Comparing the content first is what lets an untouched table be imported again. A fork whose log no longer reached back that far passed. Now [the file must show its descent](bugs/register-without-descent.md).
 
 ## Files that were never the table
 

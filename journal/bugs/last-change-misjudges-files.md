@@ -14,4 +14,4 @@ unless the file has the very time of the last change, which `rewrite_table_path`
 
 **Cost.** 8 bytes for each erased table. One that an earlier build erased is judged as before. A last commit that changed only
 paths, and has the same `last-updated-ms` as the one before it, is no longer noticed.
-`LossyRegisterTest.soIsOneThatLacksAChangeOfPathsInItsOwnMillisecond` shows that with an edited time, and is expected to fail. No two of 60 such commits in a row on a node had the same time.
+`LossyRegisterTest.soIsOneThatLacksAChangeOfPathsInItsOwnMillisecond` shows that with an edited time, and was expected to fail until [0.6.0](register-without-descent.md). No two of 60 such commits in a row on a node had the same time.

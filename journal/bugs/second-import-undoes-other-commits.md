@@ -6,5 +6,5 @@
 - **Fix:** a register also compares [the table's last change](../lossy-registers.md#stale-files), and a view's file must have the dropped view's last version.
 - **Test:** `LossyRegisterTest.aFileThatLacksACommitOfAnyKindIsRefused`, `aForkThatLacksARenamedColumnIsRefused` and `anEarlierFileDoesNotTakeADroppedViewsPlace`. The tester's case holds.
 - **Cost:** one more small row for good for each changed table that is dropped without a purge, and for each replaced view that is dropped.
-- **Still open:** a later fork whose metadata log has moved on looks just like a table that left and was changed elsewhere. Refusing it would refuse every table that returns after 100 commits.
-  `LossyRegisterTest.soIsOneWhoseMetadataLogHasMovedOn` is expected to fail. A view's return to an earlier version is not compared either.
+- **Open until [0.6.0](register-without-descent.md):** a later fork whose metadata log has moved on looks just like a table that left and was changed elsewhere. Refusing it would refuse every table that returns after 100 commits.
+  `LossyRegisterTest.soIsOneWhoseMetadataLogHasMovedOn` was expected to fail. A view's return to an earlier version was not compared either.

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A stale or partial metadata file is registered only by a caller who accepts the loss. */
 class LossyRegisterTest extends OnOneTable {
@@ -240,16 +239,20 @@ class LossyRegisterTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It passes for the last file of a table that was moved",
-            withExceptions = AssertionError.class)
     void soIsOneThatLacksAChangeOfPathsInItsOwnMillisecond() {
+        // The ledger's time never goes back, so it now stands still for an hour.
+        catalog.advance(Duration.ofHours(1));
         append(1);
-        ObjectNode earlier = currentJson();
-        table.updateLocation().setLocation(table.location() + "-moved").commit();
-        earlier.set("last-updated-ms", currentJson().get("last-updated-ms"));
+        catalog.advance(Duration.ofHours(-1));
+        append(1);
+        String earlier = currentFile();
 
-        assertRefused(register(NAME.name(), write(earlier)), STALE);
+        update("{\"action\": \"set-location\", \"location\": \"%s-moved\"}");
+        assertRefused(register(NAME.name(), earlier), STALE);
+
+        earlier = currentFile();
+        update("{\"action\": \"set-properties\", \"updates\": {\"write.data.path\": \"%s/new\"}}");
+        assertRefused(register(NAME.name(), earlier), STALE);
     }
 
     /** Iceberg's {@code rewrite_table_path} changes the paths in a file, and keeps its time. */
@@ -278,10 +281,25 @@ class LossyRegisterTest extends OnOneTable {
         assertRefused(register(NAME.name(), forkPastARename(100)), STALE);
     }
 
-    @Test
-    @ExpectedToFail(value = "Nothing in such a file reaches back to the commit", withExceptions = AssertionError.class)
-    void soIsOneWhoseMetadataLogHasMovedOn() {
-        assertRefused(register(NAME.name(), forkPastARename(1)), STALE);
+    @ParameterizedTest
+    @ValueSource(strings = {"live", "erased", "registered again", "erased and registered again"})
+    void soIsOneWhoseMetadataLogHasMovedOn(String fate) {
+        String fork = forkPastARename(1);
+        // Dropped first, so that the table is the last with its UUID.
+        catalog.send(Operation.DROP_TABLE, "fork", "");
+        catalog.advance(Duration.ofSeconds(1));
+        String last = fate.equals("live") ? currentFile() : unregisterTheTable();
+        if (fate.contains("erased")) {
+            awaitErasure();
+        }
+        if (fate.contains("again")) {
+            registerUnderItsName(last);
+        }
+
+        assertRefused(register(NAME.name(), fork), STALE);
+
+        assertThat(register(catalog.owner, NAME.name(), fork, ACCEPTING).status())
+                .isEqualTo(200);
     }
 
     @Test
@@ -298,6 +316,29 @@ class LossyRegisterTest extends OnOneTable {
 
         assertRefused(catalog.send(Operation.REGISTER_VIEW, "", """
                 {"name": "v", "metadata-location": "%s"}""".formatted(file)), STALE);
+    }
+
+    @Test
+    void norOneThatLacksItsReturnToAnEarlierVersion() {
+        catalog.createView("v");
+        String second = TestCatalog.json(
+                        catalog.send(Operation.REPLACE_VIEW, "v", """
+                {"requirements": [], "updates": [{"action": "add-view-version", "view-version": %s},
+                 {"action": "set-current-view-version", "view-version-id": -1}]}""".formatted(TestCatalog.viewVersion(2))))
+                .get("metadata-location")
+                .asText();
+        String last = TestCatalog.json(catalog.send(Operation.REPLACE_VIEW, "v", """
+                {"requirements": [], "updates": [{"action": "set-current-view-version", "view-version-id": 1}]}"""))
+                .get("metadata-location")
+                .asText();
+        catalog.send(Operation.DROP_VIEW, "v", "");
+        String register = "{\"name\": \"v\", \"metadata-location\": \"%s\"}";
+
+        assertRefused(catalog.send(Operation.REGISTER_VIEW, "", register.formatted(second)), STALE);
+
+        assertThat(catalog.send(Operation.REGISTER_VIEW, "", register.formatted(last))
+                        .status())
+                .isEqualTo(200);
     }
 
     private String forkPastARename(int loggedFiles) {
@@ -342,6 +383,12 @@ class LossyRegisterTest extends OnOneTable {
                 query,
                 body.getBytes(UTF_8),
                 catalog.caller("admin", catalog.newKey(), null)));
+    }
+
+    /** Iceberg's library would not build on a table that is dated ahead of its clock. */
+    private void update(String ofLocation) {
+        String update = ofLocation.formatted(table.location());
+        TestCatalog.metadata(call(Operation.COMMIT_TABLE, "{\"requirements\": [], \"updates\": [" + update + "]}"));
     }
 
     private void setWindow(int size) {

@@ -6,11 +6,10 @@ import io.waybill.ledger.Packer;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.state.Descent;
 import io.waybill.tables.state.Head;
-import io.waybill.tables.state.LastChange;
 import io.waybill.tables.state.MetadataFiles;
 import io.waybill.tables.state.TableState;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -52,8 +51,11 @@ public final class Predecessors {
 
     private Predecessors() {}
 
-    /** @param replacedId the table that has the name, if any */
-    public static void requireCommitsIn(
+    /**
+     * @param replacedId the table that has the name, if any
+     * @return whether the file may hold commits that were made here
+     */
+    public static boolean requireCommitsIn(
             TableMetadata file, TableIdentifier name, @Nullable Long replacedId, Transaction transaction) {
         Rows rows = transaction.uncheckedRows();
         List<Long> copies = Uuids.tables(rows, file.uuid());
@@ -65,8 +67,11 @@ public final class Predecessors {
             require(tips, file, "register the newest file in its folder");
         }
         byte[] lastChange = copies.isEmpty() ? transaction.get(lastChangeKey(file.uuid())) : null;
+        boolean hasCommitsMadeHere = false;
         if (lastChange != null) {
-            require(LastChange.read(lastChange), file, "register the newest file in its folder");
+            Descent descent = Descent.read(lastChange);
+            require(descent, file, "register the newest file in its folder");
+            hasCommitsMadeHere = !descent.isOfAMirror();
         }
         Optional<Long> namesake =
                 Optional.ofNullable(replacedId).filter(copies::contains).or(() -> Dropped.lastAs(rows, name, copies));
@@ -79,6 +84,8 @@ public final class Predecessors {
                 continue;
             }
             Head head = Objects.requireNonNullElse(Head.read(rows, tableId), Head.NONE);
+            Descent descent = head.version() == 0 ? null : Descent.of(rows, tableId, head);
+            hasCommitsMadeHere |= descent != null && !descent.isOfAMirror();
             // Over a live table, such a file is how an operator recovers the commits that a restore has lost.
             if (isDropped && MetadataFiles.isPastTheEnd(head, tableId, location)) {
                 throw Refusal.badRequest("""
@@ -91,16 +98,13 @@ public final class Predecessors {
                 continue;
             }
             require(Tip.of(rows, tableId), file, remedy(head, isDropped));
-            // By name too, since another catalog's clock may be behind.
-            if (!location.equals(head.file())
-                    && file.previousFiles().stream()
-                            .noneMatch(entry -> entry.file().equals(head.file()))
-                    && head.version() != 0) {
-                require(LastChange.of(rows, tableId, head), file, remedy(head, isDropped));
+            if (descent != null) {
+                require(descent, file, remedy(head, isDropped));
             }
             // After the check, so that a busy table's commits do not keep a refusal from being recorded.
             transaction.require(head.isCurrent(tableId));
         }
+        return hasCommitsMadeHere;
     }
 
     /** Keeps the newest commit of a table that is being erased, unless one with its UUID was dropped later. */
@@ -116,8 +120,8 @@ public final class Predecessors {
             newest.ifPresent(tip -> row.fixed(tip.id).fixed(tip.sequenceNumber).fixed(tip.timestampMillis));
             transaction.put(erasedKey(uuid), row.pack());
             if (hasEarlierFiles) {
-                LastChange last = LastChange.of(transaction.uncheckedRows(), table.tableId(), head);
-                transaction.put(lastChangeKey(uuid), last.row());
+                Descent descent = Descent.of(transaction.uncheckedRows(), table.tableId(), head);
+                transaction.put(lastChangeKey(uuid), descent.row());
             } else {
                 transaction.delete(lastChangeKey(uuid));
             }
@@ -129,21 +133,24 @@ public final class Predecessors {
                 file.snapshots().stream().map(Snapshot::sequenceNumber).collect(Collectors.toSet());
         for (Tip tip : tips) {
             if (file.snapshot(tip.id) == null && !tip.mayHaveExpiredFrom(file, numbers)) {
-                throw lacks("snapshot " + tip.id, remedy);
+                throw lacks(tip, remedy);
             }
         }
     }
 
-    private static void require(LastChange last, TableMetadata file, String remedy) {
-        if (last.isMissingFrom(file)) {
-            throw lacks("that of " + Instant.ofEpochMilli(last.atMillis()), remedy);
+    private static void require(Descent descent, TableMetadata file, String remedy) {
+        if (!descent.isShownBy(file)) {
+            throw Refusal.badRequest("""
+                    The file lacks commits that its table has had in this catalog, or its metadata log does not reach back \
+                    to the last, of %s. To keep them, %s. If the file has them, or to go without them, add \
+                    accept-loss=true to the query""".formatted(descent.lastChangedAt(), remedy));
         }
     }
 
-    private static Refusal lacks(String commit, String remedy) {
+    private static Refusal lacks(Tip tip, String remedy) {
         return Refusal.badRequest("""
-                The file lacks commits that its table has had in this catalog, such as %s. To keep \
-                them, %s. To go without them, add accept-loss=true to the query""".formatted(commit, remedy));
+                The file lacks commits that its table has had in this catalog, such as snapshot %d. To keep \
+                them, %s. To go without them, add accept-loss=true to the query""".formatted(tip.id, remedy));
     }
 
     private static String remedy(Head table, boolean isDropped) {

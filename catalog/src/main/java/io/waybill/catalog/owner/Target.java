@@ -34,6 +34,7 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.state.Authorship;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.Definition.Placement;
+import io.waybill.tables.state.Descent;
 import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Effect;
 import io.waybill.tables.state.Footprint;
@@ -280,10 +281,9 @@ final class Target {
             draft.collectAfter(table ->
                     Managed.in(name.namespace(), transaction.uncheckedRows()).grace(table));
         }
-        if (change() instanceof Import file) {
-            file.takenForCurrent()
-                    .ifPresent(content -> Predecessors.requireCommitsIn(content, name, namedId, transaction));
-        }
+        boolean hasCommitsMadeHere = change() instanceof Import file
+                && file.isTakenForCurrent()
+                && Predecessors.requireCommitsIn(file.metadata(), name, namedId, transaction);
         if (!registers()) {
             draft.attributeTo(caller.principal().name());
         }
@@ -313,6 +313,10 @@ final class Target {
         }
         TableState table =
                 draft.finish(change().needsFile() || requireNonNull(lane).loads.willWant(draft), uploads);
+        if (change() instanceof Import file && file.isOfFile()) {
+            Descent.noteSource(
+                    table, file.metadata(), !hasCommitsMadeHere, draft.lineage().rows());
+        }
         announce(draft, transaction);
         transaction.edit(draft.lineage().rows().edits().all());
 

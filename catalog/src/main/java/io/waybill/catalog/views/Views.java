@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.waybill.catalog.Caller;
 import io.waybill.catalog.Reply;
 import io.waybill.catalog.Request;
@@ -154,9 +155,10 @@ public final class Views {
         warehouse.requireDirectory(view.location());
         Homes.keepForView(transaction, view.location());
         byte[] dropped = transaction.get(droppedKey(view));
-        if (dropped != null && lastVersionOf(view) < new Unpacker(dropped).fixed() && !request.flag("accept-loss")) {
+        if (dropped != null && !descends(view, new Unpacker(dropped)) && !request.flag("accept-loss")) {
             throw Refusal.badRequest(
-                    "The file lacks commits that its view has had in this catalog. To keep them, register the newest file in its folder."
+                    "The file lacks commits that its view has had in this catalog, or its version log does not reach back to the last."
+                            + " To keep them, register the newest file in its folder."
                             + " To go without them, add accept-loss=true to the query");
         }
         transaction.delete(droppedKey(view));
@@ -194,8 +196,10 @@ public final class Views {
         creator.requireIfDemanded(transaction, name, caller);
         creator.forget(transaction);
         if (lastVersionOf(view) > 1) {
-            transaction.put(
-                    droppedKey(view), new Packer().fixed(lastVersionOf(view)).pack());
+            Packer last = new Packer().fixed(lastVersionOf(view));
+            Streams.findLast(view.history().stream())
+                    .ifPresent(entry -> last.fixed(entry.timestampMillis()).fixed(entry.versionId()));
+            transaction.put(droppedKey(view), last.pack());
         }
         new LeftGrants(transaction, name).leave(uuid, caller);
         transaction.delete(Names.key(name));
@@ -240,6 +244,19 @@ public final class Views {
                 .text(view.uuid().toLowerCase(Locale.ROOT))
                 .tag('v')
                 .pack();
+    }
+
+    /** Whether a file has a dropped view's highest version, and has logged its last change of version. 0.5.0 kept no such change. */
+    private static boolean descends(ViewMetadata file, Unpacker dropped) {
+        if (lastVersionOf(file) < dropped.fixed()) {
+            return false;
+        }
+        if (!dropped.hasMore()) {
+            return true;
+        }
+        long atMillis = dropped.fixed();
+        long versionId = dropped.fixed();
+        return file.history().stream().anyMatch(it -> it.timestampMillis() == atMillis && it.versionId() == versionId);
     }
 
     private static int lastVersionOf(ViewMetadata view) {

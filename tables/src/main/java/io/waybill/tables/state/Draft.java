@@ -608,11 +608,13 @@ public final class Draft {
 
     /**
      * The version's {@code last-updated-ms}. It goes by the catalog's clock, since DuckDB takes a version that is dated
-     * ahead for one that it may not see yet.
+     * ahead for one that it may not see yet. A register tells a change by this time unless it only adds snapshots, so every
+     * other change is later than its base.
      */
     private long updatedAtMillis(boolean changed) {
         long own = adoptedFile != null ? Math.min(adoptedAtMillis, timeMillis) : changed ? timeMillis : 0;
-        return Longs.max(own, base.updatedAtMillis(), newestEntryMillis - MAX_LOG_LEAD_MILLIS);
+        long rise = changed && (lastAdded == null || definedAt == version) ? 1 : 0;
+        return Longs.max(own, base.updatedAtMillis() + rise, newestEntryMillis - MAX_LOG_LEAD_MILLIS);
     }
 
     private void logMain(long snapshotId) {

@@ -12,24 +12,24 @@ import io.waybill.ledger.Rows;
 import io.waybill.ledger.Unpacker;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.SnapshotRefParser;
 import org.apache.iceberg.TableMetadata;
-import org.apache.iceberg.TableMetadata.MetadataLogEntry;
 import org.apache.iceberg.util.JsonUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Enough of a table's last commit, of any kind, to tell a metadata file that lacks it.
+ * Enough of a table's last commit, of any kind, to tell whether a metadata file has it.
  *
  * @param atMillis the table's {@code last-updated-ms}
  * @param digest of its refs' heads, its last sequence number and most of its definition, as earlier builds compare it
  * @param content a digest of all that but its paths, and of the rest of its refs and properties. Earlier builds stored none
  */
-public record LastChange(
-        long atMillis, long digest, @Nullable Long content) {
-    public static LastChange of(Rows rows, long tableId, Head head) {
+record LastChange(long atMillis, long digest, @Nullable Long content) {
+    static LastChange of(Rows rows, long tableId, Head head) {
         return of(
                 head.updatedAtMillis(),
                 Definition.read(rows, tableId).metadata(),
@@ -37,34 +37,53 @@ public record LastChange(
                 head.lastSequenceNumber());
     }
 
+    static LastChange of(TableMetadata file) {
+        return of(file.lastUpdatedMillis(), file, file.refs(), file.lastSequenceNumber());
+    }
+
+    static LastChange of(TableState table) {
+        Head head = table.head();
+        return of(head.updatedAtMillis(), table.definition().metadata(), table.refs(), head.lastSequenceNumber());
+    }
+
     private static LastChange of(long atMillis, TableMetadata table, Map<String, SnapshotRef> refs, long lastNumber) {
         return new LastChange(atMillis, digestOf(table, refs, lastNumber), contentOf(table, refs, lastNumber));
     }
 
-    public static LastChange read(byte[] row) {
-        Unpacker in = new Unpacker(row);
+    static LastChange read(Unpacker in) {
         return new LastChange(in.fixed(), in.fixed(), in.hasMore() ? in.fixed() : null);
     }
 
-    public byte[] row() {
-        Packer out = new Packer().fixed(atMillis).fixed(digest);
-        return (content == null ? out : out.fixed(content)).pack();
+    Packer write(Packer out) {
+        out.fixed(atMillis).fixed(digest);
+        return content == null ? out : out.fixed(content);
     }
 
-    /** Whether a file shows another table, and is older or has a metadata log that passes this time without an entry or a gap for it. */
-    public boolean isMissingFrom(TableMetadata file) {
-        List<Long> logged = file.previousFiles().stream()
-                .map(MetadataLogEntry::timestampMillis)
-                .toList();
-        boolean isFork = !logged.contains(atMillis)
-                && Streams.findLast(file.previousFiles().stream().filter(it -> it.timestampMillis() < atMillis))
-                        .filter(it -> !LogGaps.isMark(it.file()))
-                        .isPresent();
-        return (file.lastUpdatedMillis() <= atMillis || isFork)
-                && differsFrom(of(file.lastUpdatedMillis(), file, file.refs(), file.lastSequenceNumber()));
+    /** Whether both left the table alike, at whatever time. */
+    boolean hasTheResultOf(LastChange other) {
+        return digest == other.digest && Objects.equals(content, other.content);
     }
 
-    /** Iceberg's {@code rewrite_table_path} changes a file's paths and keeps its time. */
+    /**
+     * Whether a file shows the table as this change left it, or is later and has logged the change.
+     *
+     * @param isOwn whether a gap's mark is of the changed table, so that the change may be in that gap
+     */
+    boolean isShownBy(TableMetadata file, Predicate<String> isOwn) {
+        boolean isLogged = Streams.findLast(
+                        file.previousFiles().stream().filter(it -> it.timestampMillis() <= atMillis))
+                .filter(it -> it.timestampMillis() == atMillis || (LogGaps.isMark(it.file()) && isOwn.test(it.file())))
+                .isPresent();
+        return (file.lastUpdatedMillis() > atMillis && isLogged) || !differsFrom(of(file));
+    }
+
+    /** Whether a file is later, and its metadata log does not reach back far enough to show this change or its lack. */
+    boolean predatesTheLogOf(TableMetadata file) {
+        return file.lastUpdatedMillis() > atMillis
+                && file.previousFiles().stream().allMatch(it -> it.timestampMillis() > atMillis);
+    }
+
+    /** Iceberg's {@code rewrite_table_path} changes a file's paths and keeps its time, which a commit never does. */
     private boolean differsFrom(LastChange file) {
         return content == null
                 ? digest != file.digest

@@ -18,6 +18,8 @@ public enum RowKind {
     ADOPTED('b'),
     /** That another live table had its UUID when it was registered. */
     COPY('B'),
+    /** The file that it was registered from, and what it was like then. See {@link Descent}. */
+    SOURCE('S'),
     /** By slot: recent metadata files that left the log at a gap, for a purge. */
     UNLOGGED('u'),
     /** By ring and slot: who altered the table, and how. By ring alone: how many have been. See {@link Authorship}. */

@@ -178,7 +178,7 @@ public final class Import implements Change {
         }
         draft.raiseCounters(metadata.lastSequenceNumber(), metadata.nextRowId());
         metadata.refs().forEach(draft::setRef);
-        if (takenForCurrent().isPresent()) {
+        if (isTakenForCurrent()) {
             readable.requireRegistered(draft);
         }
         metadata.snapshotLog().forEach(entry -> draft.logSnapshot(entry.snapshotId(), entry.timestampMillis()));
@@ -213,9 +213,13 @@ public final class Import implements Change {
         }
     }
 
-    /** The content of a file that must have its table's commits. */
-    public Optional<TableMetadata> takenForCurrent() {
-        return isOfFile() && !acceptsLoss ? Optional.of(metadata) : Optional.empty();
+    public TableMetadata metadata() {
+        return metadata;
+    }
+
+    /** Whether it is of a file that must have its table's commits. */
+    public boolean isTakenForCurrent() {
+        return isOfFile() && !acceptsLoss;
     }
 
     /** Adds the snapshots, and gives the guards what they and the tables with the same UUID show. */
