@@ -13,4 +13,7 @@
 - **First fix:** it looked only for one surplus slash, and resolved links only at a commit. The collector still deleted a file that was live with three slashes or through a link.
 - **Links outside:** a name outside the warehouse is resolved too, since it may lead in. Two tables may also reach one place outside through two links, which the index cannot show.
   So the collector and purges delete nothing behind a link that leads out, unless that link is a warehouse location itself. Entering real paths in the index was not taken: every commit would need storage there.
-- **Left:** a link that the node cannot see.
+- **Unseen links,** as on another machine or in a closed directory, were left until 0.6.0. A node that checks data files refuses a name that it cannot follow, so only `check-data-files=false` lets one in.
+  With that setting nothing that a table has named is deleted from a directory now (`TwinNamesTest.nothingIsDeletedFromADirectoryWhileFilesGoUnchecked`; without the fix both the collector and a purge took the file).
+  Putting the rule into `Warehouse.delete` was the first idea. That would also keep the metadata files of failed attempts, which no table ever named and which tools that list a folder take for the newest.
+  The rule goes by the setting in force, and does not know of names that were admitted before the check was turned back on. The manual says to leave it off while there are any.

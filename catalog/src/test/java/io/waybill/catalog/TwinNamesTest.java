@@ -150,6 +150,43 @@ class TwinNamesTest {
         assertThat(catalog.files).doesNotContain(file.location());
     }
 
+    /** The other name stands for a link on another machine, or in a directory that the node may not enter. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void nothingIsDeletedFromADirectoryWhileFilesGoUnchecked(boolean isPurged, @TempDir Path lake) {
+        serve(false, lake.toString());
+        Table table = managed("lender");
+        DataFile file = Lake.file(table);
+        addAndDelete(table, file);
+        Table borrower = managed("borrower");
+        borrower.newFastAppend()
+                .appendFile(DataFiles.builder(table.spec())
+                        .copy(file)
+                        .withPath("/mount/link.parquet")
+                        .build())
+                .commit();
+        if (isPurged) {
+            catalog.get(catalog.owner, Operation.DROP_TABLE, "lender", Map.of("purgeRequested", "true"));
+        }
+        List<String> before = List.copyOf(catalog.files);
+
+        collect();
+
+        assertThat(catalog.files).contains(file.location()).containsAll(before);
+    }
+
+    @Test
+    void aBucketBesideSuchADirectoryIsStillCollected(@TempDir Path lake) {
+        serve(false, BUCKET, lake.toString());
+        Table table = managed("t");
+        DataFile file = Lake.file(table);
+        addAndDelete(table, file);
+
+        collect();
+
+        assertThat(catalog.files).doesNotContain(file.location());
+    }
+
     private void assertSparedInARegisteredTableUnder(String root, UnaryOperator<String> secondName) {
         Table table = managed("lender");
         DataFile file = Lake.file(table);

@@ -1,5 +1,7 @@
 package io.waybill.tables.cleanup;
 
+import static java.util.function.Predicate.not;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +42,10 @@ public record Disposal(PacedStorage storage, DeletionLocks locks) {
                 Predicate<String> mayGo = recheck.mayGo();
                 if (mayGo != null) {
                     for (List<String> stage : batch) {
-                        List<String> left =
-                                deletions.deleteAll(stage.stream().filter(mayGo).toList());
+                        List<String> left = deletions.deleteAll(stage.stream()
+                                .filter(mayGo)
+                                .filter(not(storage.warehouse()::mayHaveUnseenLinks))
+                                .toList());
                         if (!left.isEmpty()) {
                             denied.accept(left);
                         }

@@ -138,15 +138,23 @@ public final class Warehouse {
 
     /**
      * Whether both a name and the file to which it leads are in or below some directories. One that a link leads out of the
-     * warehouse is not, since another table may reach it through a second link.
+     * warehouse is not, since another table may reach it through a second link. Nor is one that {@linkplain #mayHaveUnseenLinks may have unseen links}.
      */
     public boolean liesIn(List<String> directories, String location) {
         Predicate<String> isInside = name -> directories.stream().anyMatch(it -> Locations.isUnder(it, name));
-        if (!isInside.test(location)) {
+        if (!isInside.test(location) || mayHaveUnseenLinks(location)) {
             return false;
         }
         String own = withoutLinks(location);
         return isInside.test(own) && (!mayBeLinked(own) || Links.isOnlyOwnName(Locations.canonical(own), roots));
+    }
+
+    /**
+     * Whether some table may reach a file through a link that no node can see, so that the file must never be deleted. A node
+     * that checks data files has followed each of their names itself. One that does not takes names on other machines too.
+     */
+    public boolean mayHaveUnseenLinks(String location) {
+        return !checkDataFiles && isLocal(location);
     }
 
     /** A name outside the warehouse may lead into it. */
