@@ -2,17 +2,20 @@ package io.waybill.catalog;
 
 import static io.waybill.catalog.Lake.file;
 import static io.waybill.catalog.TestCatalog.metadata;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.reflect.Reflection;
 import io.waybill.tables.state.Draft;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.iceberg.HistoryEntry;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Of log entries with one time, Iceberg 1.12 and Trino take the first, and PyIceberg and earlier releases the last. */
 class TimeTravelTest extends OnOneTable {
@@ -70,7 +73,6 @@ class TimeTravelTest extends OnOneTable {
     }
 
     @Test
-    @ExpectedToFail("Above 1,000 commits a second to one table, log entries come to share a millisecond")
     void aLongBurstEndsWithItsHeadLoggedLast() {
         // The ledger's time never goes back, so it now stands still for an hour.
         catalog.advance(Duration.ofHours(1));
@@ -82,6 +84,42 @@ class TimeTravelTest extends OnOneTable {
         table.refresh();
 
         assertLaterReadsGetTheHead();
+    }
+
+    @Test
+    void aTableWhoseLogIsFarAheadTakesOneCommitAMillisecondAndHoldsUpNoLoad() {
+        Duration millisecond = Duration.ofMillis(1);
+        CompletableFuture<Void> waiting = new CompletableFuture<>();
+        CompletableFuture<Void> passed = new CompletableFuture<>();
+        Platform system = Platform.system();
+        Platform stopped = Reflection.newProxy(Platform.class, (_, method, arguments) -> {
+            if (method.getName().equals("after") && arguments[0].equals(millisecond)) {
+                waiting.complete(null);
+                return passed;
+            }
+            return method.getName().equals("nanoTime") ? (Object) 0L : method.invoke(system, arguments);
+        });
+        Settings settings = new Settings(List.of(catalog.warehouse), true, 64 << 20, 1000);
+        catalog.owner = new Catalog(catalog.ledger, catalog.io, settings, stopped, it -> catalog.owner.handle(it));
+        land(Prepared.append(table, file(table)));
+        ObjectNode ahead = (ObjectNode)
+                TestCatalog.json(get(Operation.LOAD_TABLE, Map.of())).get("metadata");
+        long inAnHour = catalog.ledger.now() + Duration.ofHours(1).toMillis();
+        ahead.put("last-updated-ms", inAnHour).withObject("/snapshot-log/0").put("timestamp-ms", inAnHour);
+        String file = table.location() + "/metadata/ahead.metadata.json";
+        catalog.io.addFile(file, ahead.toString().getBytes(UTF_8));
+        unregisterTheTable();
+        registerUnderItsName(file);
+        call(Operation.APPEND, "{}");
+        assertThat(waiting).isNotDone();
+
+        CompletableFuture<Reply> second = CompletableFuture.supplyAsync(() -> call(Operation.APPEND, "{}"), system);
+        CompletableFuture.anyOf(waiting, second).join();
+
+        assertThat(catalog.load(NAME.name()).snapshots()).hasSize(2);
+        assertThat(second).isNotDone();
+        passed.complete(null);
+        assertThat(second.join().status()).isEqualTo(200);
     }
 
     private void assertLaterReadsGetTheHead() {

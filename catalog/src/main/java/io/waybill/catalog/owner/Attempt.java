@@ -174,6 +174,9 @@ final class Attempt {
             return doomed(target);
         }
         Draft preview = lane.draft(lane.tip(), 0);
+        if (preview.outrunsClock()) {
+            lane.metronome.awaitBeat();
+        }
         if (!preview.isNew() && target.meansAnother(preview)) {
             // No condition covers the table that the writer meant.
             Parallel.await(ledger.sync());

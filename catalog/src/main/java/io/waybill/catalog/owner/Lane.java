@@ -26,6 +26,7 @@ final class Lane {
     static final int MAX_UNDECIDED = 256;
 
     final QueueSlots slots;
+    final Metronome metronome;
     final LoadPredictor loads = new LoadPredictor();
     final QueueTimeout.History timeouts = new QueueTimeout.History();
 
@@ -57,6 +58,7 @@ final class Lane {
 
     Lane(long tableId, Ledger ledger, Waits waits, Consumer<Lane> onResize) {
         this.slots = new QueueSlots(MAX_UNDECIDED, waits);
+        this.metronome = new Metronome(waits);
         this.tableId = tableId;
         this.ledger = ledger;
         this.onResize = onResize;

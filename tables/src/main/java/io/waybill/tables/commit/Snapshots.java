@@ -180,15 +180,14 @@ public final class Snapshots {
 
     /**
      * The catalog's time, but later than the parent and than main's last move, since time travel and expiry tell snapshots
-     * apart by time. Past 1,000 commits a second they share a millisecond, so as not to run into the future. A parent
-     * that is dated further ahead, as a registered one may be, is not followed.
+     * apart by time. A parent that is dated further ahead than a burst may go, as a registered one may be, is not followed.
      */
     private static long timeOf(Draft draft, @Nullable SnapshotInfo parent) {
         long limit = draft.timeMillis() + Draft.MAX_BURST_LEAD_MILLIS;
         long last = Math.max(
                 draft.base().loggedAtMillis(),
                 parent != null && parent.timestampMillis() <= limit ? parent.timestampMillis() : 0);
-        return Math.max(draft.timeMillis(), last < limit ? last + 1 : last);
+        return Math.max(draft.timeMillis(), last + 1);
     }
 
     /** Gives a range of row ids to each data manifest that has none, and returns how many that took. */

@@ -46,7 +46,7 @@ public final class Draft {
     /** A node's clock that is further ahead of the ledger's time is taken for wrong. */
     static final long MAX_CLOCK_LEAD_MILLIS = 15_000;
 
-    /** How far commits that come within one millisecond may push each other's times ahead of the clock. */
+    /** How far commits that come within one millisecond may push each other's times ahead of the clock, before they are paced. */
     public static final long MAX_BURST_LEAD_MILLIS = 2_000;
 
     /** Each takes a millisecond of the log, and a request may hold any number. */
@@ -194,6 +194,11 @@ public final class Draft {
     /** The time that readers are shown for this version. */
     public long timeMillis() {
         return timeMillis;
+    }
+
+    /** Whether the snapshot log is as far ahead as a burst may take it. */
+    public boolean outrunsClock() {
+        return loggedAtMillis >= timeMillis + MAX_BURST_LEAD_MILLIS;
     }
 
     /** Without this, it keeps the rule that its base has. */
@@ -628,16 +633,11 @@ public final class Draft {
     }
 
     /**
-     * Later than the last entry, since readers disagree about which of two with one time counts. Only a table that stays
-     * above 1,000 commits a second has them share a millisecond, or its log would run into the future without end.
+     * Later than the last entry, since readers disagree about which of two with one time counts. The owner paces a table that
+     * {@linkplain #outrunsClock outruns the clock}, or its log would run into the future without end.
      */
     private long logTimeFor(long ownMillis) {
-        if (ownMillis > loggedAtMillis) {
-            return ownMillis;
-        }
-        boolean outrunsClock =
-                loggedAtMillis >= timeMillis + MAX_BURST_LEAD_MILLIS && base.updatedAtMillis() == timeMillis;
-        return outrunsClock ? loggedAtMillis : Math.max(timeMillis, loggedAtMillis + 1);
+        return ownMillis > loggedAtMillis ? ownMillis : Math.max(timeMillis, loggedAtMillis + 1);
     }
 
     private static byte[] loggedAgainKey(long tableId, long snapshotId) {
