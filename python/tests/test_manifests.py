@@ -17,6 +17,8 @@ from pyiceberg.manifest import ManifestEntry
 from pyiceberg.table import Table
 from pyiceberg.types import UUIDType
 
+from waybill.resender import mint_key
+
 LOW, HIGH = uuid.UUID("1" * 32), uuid.UUID("9" * 32)
 
 # For each type: two values as JSON, each with the value that a filter takes, or None if that is the same.
@@ -76,7 +78,7 @@ class Scans:
             {**common, "file-path": path, "partition": [value, value]}
             for path, value in zip(paths, values, strict=True)
         ]
-        reply = requests.post(self.uri, json={"data-files": files}, timeout=60)
+        reply = requests.post(self.uri, json={"data-files": files}, headers={"Idempotency-Key": mint_key()}, timeout=60)
         assert reply.status_code == 200, reply.text
         return paths
 

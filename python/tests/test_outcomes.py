@@ -20,6 +20,7 @@ from pyiceberg.types import StringType
 from test_catalog import SCHEMA, ids, landed_then, ours, rows
 
 from waybill import CannotTellError, WaybillCatalog
+from waybill.resender import mint_key
 
 
 @pytest.fixture
@@ -188,7 +189,7 @@ def test_a_commit_deletes_no_metadata_file_that_the_table_keeps(cluster: Cluster
     table.append(rows(2))
     endpoint = "{}/v1/namespaces/{}/tables/{}/append".format(cluster.uris[0], *table.name())
     for _ in range(5):
-        requests.post(endpoint, json={}, timeout=60).raise_for_status()
+        requests.post(endpoint, json={}, headers={"Idempotency-Key": mint_key()}, timeout=60).raise_for_status()
 
     table.append(rows(3))
 
