@@ -175,6 +175,10 @@ class DefinitionsTest extends OnOneTable {
                    {'source-id': 1, 'transform': 'zorder', 'direction': 'asc', 'null-order': 'nulls-first'}]}],
                  'properties': {'history.expire.max-snapshot-age-ms': '90 days', 'waybill.expire.enabled': 'true',
                                 'waybill.rebase.enabled': 'yes', 'write.merge.mode': 'mor'}}""".formatted(byPart, byId))));
+        file.withArrayProperty("metadata-log")
+                .addObject()
+                .put("metadata-file", catalog.load(NAME.name()).metadataFileLocation())
+                .set("timestamp-ms", file.get("last-updated-ms"));
         file.put("last-updated-ms", file.get("last-updated-ms").asLong() + 1);
         String location = catalog.warehouse + "/past.metadata.json";
         catalog.io.addFile(location, file.toString().getBytes(UTF_8));
