@@ -105,7 +105,10 @@ public final class Membership {
                 id + " has not taken over");
     }
 
-    /** If this node leads, passes that to the eligible voter that is furthest on, and waits a moment for it to take over. */
+    /**
+     * If this node leads, passes that to the eligible voter that is furthest on, and waits a moment for it to take over. A
+     * leader that can commit never gives way to one that is stranded.
+     */
     public void handOver(Predicate<String> eligible) {
         if (leadership.termLed() == 0) {
             return;
@@ -113,6 +116,7 @@ public final class Membership {
         long term = leadership.term();
         List<Member> voters = engine.roster().voters().stream()
                 .filter(voter -> eligible.test(voter.id()))
+                .filter(voter -> !isStranded(voter.id()) || !network.reachability().hasQuorum(config.self().id()))
                 .toList();
         Survey.take(network, voters).profiles().entrySet().stream()
                 .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self()))
@@ -121,6 +125,11 @@ public final class Membership {
                         .transferLeadershipTo(Peers.peer(heir.getKey()))
                         .isOk())
                 .ifPresent(_ -> happensWithin(HANDOVER, () -> leadership.term() > term));
+    }
+
+    /** Whether a cut keeps a voter from a majority that can write marks, as far as this node knows. */
+    boolean isStranded(String id) {
+        return network.reachability().isStranded(id);
     }
 
     private Member member(String id) {

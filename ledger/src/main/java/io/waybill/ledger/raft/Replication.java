@@ -285,6 +285,7 @@ final class Replication implements AutoCloseable {
         Surveyor surveyor =
                 new Surveyor(config, directory, network, engine, leadership, guard, marks, clock, leaps, hosts);
         Upkeep upkeep = new Upkeep(config, engine, applier, guard, marks, this::halt, applyLag);
+        Stranding stranding = new Stranding(config.self(), engine, network);
         Dispatcher dispatcher = messenger.dispatcher();
         new RaftAnswers(engine, guard, vouching, leadership, elections, applyLag, forkAlarm, this::halt)
                 .serve(dispatcher);
@@ -295,7 +296,7 @@ final class Replication implements AutoCloseable {
         sequencer.serve(dispatcher);
         readIndex.serve(dispatcher);
         digests.serve(dispatcher);
-        network.reachability().serve(dispatcher);
+        network.reachability().serve(dispatcher, () -> marking.canMark() && fence.allowsChanges());
         messenger.serveAsRelay();
 
         surveyor.serve(dispatcher, vouching, () -> problem() == null);
@@ -327,6 +328,7 @@ final class Replication implements AutoCloseable {
             succession.pulse(ledger, leadership.termLed() != 0);
             fence.renewLeaseSoon();
             network.reachability().pulse(engine.roster());
+            stranding.pulse();
             marking.pulse();
             sequencer.pulse();
             proposer.pulse();

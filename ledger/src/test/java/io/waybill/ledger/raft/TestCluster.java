@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -45,6 +46,7 @@ public final class TestCluster implements AutoCloseable {
     final MemoryMarks marks;
     final List<Member> founders;
     UnaryOperator<RaftConfig> tuning = UnaryOperator.identity();
+    Function<String, MarkStore> storageOf;
 
     private UnaryOperator<RaftConfig> commitRule = UnaryOperator.identity();
     private final Path root;
@@ -164,6 +166,7 @@ public final class TestCluster implements AutoCloseable {
         this.root = root;
         this.time = time;
         this.marks = new MemoryMarks(time, storage);
+        this.storageOf = _ -> marks;
         this.founders =
                 IntStream.rangeClosed(1, voters).mapToObj(i -> member("n" + i)).toList();
     }
@@ -205,7 +208,7 @@ public final class TestCluster implements AutoCloseable {
 
     RaftConfig config(String id) {
         return tuning.apply(commitRule
-                .apply(new RaftConfig(member(id), founders, directory(id), marks))
+                .apply(new RaftConfig(member(id), founders, directory(id), storageOf.apply(id)))
                 .clock(time.machine(() -> clockOffsets.getOrDefault(id, Duration.ZERO)))
                 .patience(Duration.ofSeconds(30))
                 .mayReach(peer -> !blocked.contains(List.of(id, peer)))

@@ -19,6 +19,7 @@ import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.BallotBoxOptions;
 import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.option.ReplicatorOptions;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.storage.LogManager;
@@ -150,6 +151,16 @@ public final class Engine implements AutoCloseable {
 
     public NodeImpl node() {
         return node;
+    }
+
+    /** What has a follower in this term stand for election at once. */
+    public TimeoutNowRequest takeOverRequest(Member heir, long term) {
+        return TimeoutNowRequest.newBuilder()
+                .setGroupId(GROUP)
+                .setServerId(node.getServerId().toString())
+                .setPeerId(Peers.peer(heir).toString())
+                .setTerm(term)
+                .build();
     }
 
     public ElectionTimeout timeout() {

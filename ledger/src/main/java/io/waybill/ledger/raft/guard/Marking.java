@@ -36,6 +36,9 @@ public final class Marking {
 
     private static final long SPACING_NANOS = CommitGate.GRACE.toNanos();
 
+    /** A failed mark counts for so long. A node that nobody asks again would otherwise never be cleared. */
+    private static final long FAILURE_NANOS = MILLISECONDS.toNanos(TIMEOUT_MILLIS);
+
     /** The requests that one voter has yet to answer. */
     private static final class Asked {
         int unanswered;
@@ -55,6 +58,7 @@ public final class Marking {
     private long firstWaiting;
     private long waitingSince;
     private volatile boolean stalled;
+    private volatile long failsUntil;
 
     /** @param fence throws if this cluster may have been replaced */
     public Marking(MachineClock clock, Engine engine, Network network, DiskGuard guard, Marks marks, Runnable fence) {
@@ -64,6 +68,7 @@ public final class Marking {
         this.guard = guard;
         this.marks = marks;
         this.fence = fence;
+        this.failsUntil = clock.nanoTime();
     }
 
     public void serve(Dispatcher dispatcher) {
@@ -77,6 +82,11 @@ public final class Marking {
     /** Whether entries have waited so long that the leader should append no more, since they are held in memory. */
     public boolean isStalled() {
         return stalled;
+    }
+
+    /** Whether this node's disk is trusted, and storage has not just refused its mark. */
+    public boolean canMark() {
+        return guard.isTrusted() && clock.nanoTime() - failsUntil >= 0;
     }
 
     /** The last voter has from one call to the next to make a tick's marks needless. */
@@ -154,8 +164,14 @@ public final class Marking {
         if (!guard.mayFollow() || engine.term() != entry.getTerm() || !engine.holds(entry)) {
             throw new UnavailableException("This node does not hold that entry, or has passed its term");
         }
-        marks.leave(entry);
-        fence.run();
+        try {
+            marks.leave(entry);
+            fence.run();
+        } catch (RuntimeException e) {
+            failsUntil = clock.nanoTime() + FAILURE_NANOS;
+            throw e;
+        }
+        failsUntil = clock.nanoTime();
         return new byte[0];
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class Echoes {
     private static final Logger LOG = LoggerFactory.getLogger(Echoes.class);
 
-    private static final int FLAG_BYTES = 2;
+    private static final int FLAG_BYTES = 3;
 
     /** Another message may have a longer header than an echo. */
     private static final int HEADER_BYTES = 50;
@@ -41,11 +41,20 @@ final class Echoes {
     private static final Duration PAUSE_IN_DOUBT = Duration.ofMillis(100);
     private static final Duration BETWEEN_FULL_ONES = Duration.ofSeconds(30);
 
-    /** An answer begins with two flags. No refusal's text has this byte. */
+    /** An answer begins with two flags and a set of lacks. No refusal's text has this byte. */
     private static final byte YES = 1;
 
     /** In the second flag: some echo has begun to fail. */
     private static final byte MAYBE = 2;
+
+    /** Among the lacks, of which release 0.5.0 reports none: the peer cannot write a mark. */
+    static final int LACKS_MARKS = 1;
+
+    /** Among the lacks: the peer reaches no majority of voters that can. */
+    static final int LACKS_QUORUM = 2;
+
+    /** Among the lacks: the peer lacks a quorum, and is cut from a voter. */
+    static final int LACKS_LINKS = 4;
 
     final Member peer;
 
@@ -64,6 +73,7 @@ final class Echoes {
     private volatile boolean lost;
     private volatile boolean lostByPeer;
     private volatile boolean peerIsStranded;
+    private volatile int peerLacks;
 
     Echoes(Member self, Member peer, Network network) {
         this.self = self;
@@ -71,9 +81,12 @@ final class Echoes {
         this.network = network;
     }
 
-    static CompletableFuture<byte[]> answer(byte[] echo, boolean ownAreLost, boolean stranded, boolean suspects) {
+    static CompletableFuture<byte[]> answer(byte[] echo, boolean ownAreLost, boolean stranded, boolean suspects, int lacks) {
         echo[0] = ownAreLost ? YES : 0;
         echo[1] = stranded ? YES : suspects ? MAYBE : 0;
+        if (echo.length >= FLAG_BYTES) { // Those of 0.5.0 may be shorter.
+            echo[2] = (byte) lacks;
+        }
         return CompletableFuture.completedFuture(echo);
     }
 
@@ -93,6 +106,15 @@ final class Echoes {
     /** Whether the peer is cut from this node, or from a majority. */
     boolean showAPoorLeader() {
         return showACut() || peerIsStranded;
+    }
+
+    boolean show(int lack) {
+        return (peerLacks & lack) != 0;
+    }
+
+    /** Whether the peer is within reach, and has not reported this lack. */
+    boolean showNo(int lack) {
+        return !showACut() && !show(lack);
     }
 
     /** @param isWork false for heartbeats and the like, which never pile up */
@@ -169,6 +191,7 @@ final class Echoes {
             lostByPeer = answer[0] == YES;
             peerIsStranded = answer[1] == YES;
             peerSuspects = answer[1] == MAYBE;
+            peerLacks = answer[2];
         }
         nextAt = now + (answer == null || peerSuspects || showAPoorLeader() ? PAUSE_IN_DOUBT : PAUSE).toNanos();
         underWay = false;

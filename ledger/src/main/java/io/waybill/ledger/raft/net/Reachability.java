@@ -5,6 +5,7 @@ import io.waybill.ledger.raft.Roster;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class Reachability {
     private final Network network;
     private final Map<String, Echoes> echoes = new ConcurrentHashMap<>();
     private volatile Roster roster;
+    private volatile BooleanSupplier canMark = () -> false;
 
     Reachability(Member self, Network network) {
         this.self = self;
@@ -31,11 +33,13 @@ public final class Reachability {
         this.roster = Roster.ofVoters(List.of(self));
     }
 
-    public void serve(Dispatcher dispatcher) {
+    /** @param canMark whether this node could write the mark that a commit needs of it. It must not block */
+    public void serve(Dispatcher dispatcher, BooleanSupplier canMark) {
+        this.canMark = canMark;
         dispatcher.answer(
                 Topic.ECHO,
                 (from, echo) -> Echoes.answer(
-                        echo, holdsFor(from, Echoes::areLost), !isMajorityWithout(Echoes::showACut), suspects()));
+                        echo, holdsFor(from, Echoes::areLost), !isMajorityWithout(Echoes::showACut), suspects(), lacks()));
     }
 
     /** A chore calls this many times a second. */
@@ -54,6 +58,27 @@ public final class Reachability {
     /** Whether either node has found that some messages between them are lost. */
     public boolean isCutFrom(String peer) {
         return holdsFor(peer, Echoes::showACut);
+    }
+
+    /** Whether a node lacks a {@link #hasQuorum quorum} while it is cut from a voter, so that another might do better. */
+    public boolean isStranded(String node) {
+        return node.equals(self.id())
+                ? voters(Echoes::showACut).findAny().isPresent() && !hasQuorum(node)
+                : holdsFor(node, peer -> peer.show(Echoes.LACKS_LINKS));
+    }
+
+    /** Whether a node, this one or a peer within reach, reaches a majority of voters that can mark. It need not be among them. */
+    public boolean hasQuorum(String node) {
+        if (!node.equals(self.id())) {
+            return holdsFor(node, peer -> peer.showNo(Echoes.LACKS_QUORUM));
+        }
+        int own = roster.voters().contains(self) && canMark.getAsBoolean() ? 1 : 0;
+        return own + voters(peer -> peer.showNo(Echoes.LACKS_MARKS)).count() >= roster.majority();
+    }
+
+    /** Whether a peer is within reach and can mark, by its own word. */
+    public boolean canMark(String peer) {
+        return holdsFor(peer, own -> own.showNo(Echoes.LACKS_MARKS));
     }
 
     /** Why this node could not get a command decided by a leader, or null. */
@@ -81,6 +106,10 @@ public final class Reachability {
         if (own != null && code != Topic.ECHO.code) {
             own.growTo(body.length, !Topic.isControl(code));
         }
+    }
+
+    private int lacks() {
+        return (canMark.getAsBoolean() ? 0 : Echoes.LACKS_MARKS) | (hasQuorum(self.id()) ? 0 : Echoes.LACKS_QUORUM) | (isStranded(self.id()) ? Echoes.LACKS_LINKS : 0);
     }
 
     private boolean suspects() {
