@@ -34,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FaultyGatewayTest {
     private static final String FILE = "s3://warehouse/file";
     private static final String DIGEST = "ETag: \"0cc175b9c0f1b6a831c399e269772661\"";
+    private static final String DATED = "Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT";
     private static final String STORED = "HTTP/1.1 200 OK\r\n" + DIGEST + "\r\nContent-Length: 0\r\n\r\n";
 
     private interface Gateway {
@@ -96,6 +97,30 @@ class FaultyGatewayTest {
         gateway = (method, _) ->
                 staticFile(method, "Content-Type: text/html\r\nx-amz-request-id: 1", "<html>Back soon</html>");
         assertThatThrownBy(() -> io.newInputFile(FILE).exists()).isInstanceOf(UncheckedIOException.class);
+    }
+
+    /** Stores that are also a file system give none to a file that came in that way. */
+    @Test
+    void aFileNeedsNoETagIfStorageDatesIt() {
+        gateway = (method, _) -> withoutETag(method, "x-amz-request-id: 1\r\n" + DATED);
+
+        assertThat(io.newInputFile(FILE).exists()).isTrue();
+        assertThat(read(io, FILE)).asString(UTF_8).isEqualTo("rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {DATED, "x-amz-request-id: 1", "x-amz-request-id: 1\r\nContent-Type: text/html\r\n" + DATED})
+    void noOtherReplyWithoutAnETagIsAFile(String headers) {
+        gateway = (method, _) -> withoutETag(method, headers);
+
+        assertThatThrownBy(() -> io.newInputFile(FILE).exists()).hasStackTraceContaining("gateway's page");
+    }
+
+    @Test
+    void anUploadStillNeedsAnETag() {
+        gateway = (_, _) -> STORED.replace(DIGEST, "x-amz-request-id: 1\r\n" + DATED);
+
+        assertThatThrownBy(() -> write(io, FILE, new byte[0])).isInstanceOf(UncheckedIOException.class);
     }
 
     @Test
@@ -218,6 +243,10 @@ class FaultyGatewayTest {
 
     private static String staticFile(String method, String headers, String body) {
         return reply(method, 200, body).replaceFirst("\r\n", "\r\nETag: \"1\"\r\n" + headers + "\r\n");
+    }
+
+    private static String withoutETag(String method, String headers) {
+        return reply(method, 200, "rows").replaceFirst("\r\n", "\r\n" + headers + "\r\n");
     }
 
     private void accept() {

@@ -46,7 +46,7 @@ final class Answers {
                     && response.body().length == 0
                     && (request.length() == 0 || !response.describesEmptyFile());
         }
-        return (response.isStorages() && !response.isWebPage())
+        return response.showsFile()
                 || !request.query().isEmpty();
     }
 
@@ -66,6 +66,9 @@ final class Answers {
     }
 
     static String detailOf(Response response) {
+        if (response.status() < 300 && codeOf(response).isEmpty()) {
+            return "without the ETag, headers or body of storage's own reply, so it may be a gateway's page";
+        }
         Matcher error = ERROR.matcher(new String(response.body(), UTF_8));
         return error.find() && error.group(2) != null ? error.group(1) + ": " + error.group(2) : codeOf(response);
     }

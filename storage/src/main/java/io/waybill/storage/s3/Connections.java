@@ -52,7 +52,7 @@ final class Connections implements AutoCloseable {
             @Nullable String range,
             @Nullable String version,
             boolean isStorages,
-            boolean isWebPage,
+            boolean showsFile,
             boolean describesEmptyFile,
             boolean confirmsDeletion,
             byte[] body) {
@@ -64,7 +64,7 @@ final class Connections implements AutoCloseable {
                     http.headers().get("content-range"),
                     http.headers().get("x-amz-version-id"),
                     StorageReplies.isStorages(http.headers().names(), http.headers()::get),
-                    StorageReplies.isWebPage(http.headers()::get),
+                    StorageReplies.showsFile(http.headers().names(), http.headers()::get),
                     StorageReplies.describesEmptyFile(http.headers()::get),
                     StorageReplies.confirmsDeletion(
                             http.status().code(), http.headers().names(), http.headers()::get),

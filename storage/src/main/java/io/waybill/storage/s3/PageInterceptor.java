@@ -71,7 +71,7 @@ public final class PageInterceptor implements ExecutionInterceptor {
                 name -> reply.firstMatchingHeader(name).orElse(null);
         return switch (operation) {
             case "GetObject", "HeadObject" ->
-                StorageReplies.isStorages(names, header) && !StorageReplies.isWebPage(header);
+                StorageReplies.showsFile(names, header);
             case "PutObject", "UploadPart" ->
                 StorageReplies.isStorages(names, header)
                         && !(hasContent(context) && StorageReplies.describesEmptyFile(header));

@@ -73,8 +73,18 @@ final class StorageReplies {
         return new String(body, UTF_8).contains("<" + element);
     }
 
+    /**
+     * Whether the reply to a GET or a HEAD describes a file. Stores that are also a file system give no ETag to a file that came
+     * in that way. Its date then sets it apart from storage's other replies.
+     */
+    static boolean showsFile(Collection<String> names, Function<String, @Nullable String> header) {
+        return !isWebPage(header)
+                && (isStorages(names, header)
+                        || (header.apply("last-modified") != null && Iterables.any(names, StorageReplies::isStoragesHeader)));
+    }
+
     /** A gateway may keep its pages in S3. No file of a table is HTML. */
-    static boolean isWebPage(Function<String, @Nullable String> header) {
+    private static boolean isWebPage(Function<String, @Nullable String> header) {
         String type = header.apply("content-type");
         return type != null && Ascii.toLowerCase(type).startsWith("text/html");
     }
