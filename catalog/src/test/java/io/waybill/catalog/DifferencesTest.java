@@ -28,7 +28,7 @@ class DifferencesTest {
     private final TestCatalog catalog = new TestCatalog();
     private final PacedStorage storage = new PacedStorage(
             new Warehouse(catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> false),
-            () -> {},
+            _ -> {},
             false);
 
     static IntStream seeds() {

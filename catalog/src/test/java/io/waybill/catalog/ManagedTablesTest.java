@@ -64,6 +64,9 @@ import org.apache.iceberg.exceptions.NotFoundException;
 import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsBulkOperations;
+import com.google.common.collect.Iterables;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -609,7 +612,7 @@ class ManagedTablesTest {
         Set<String> others = Set.copyOf(Sets.difference(catalog.files, Sets.difference(before, reached())));
         Warehouse warehouse = new Warehouse(
                 catalog.io, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
-        PacedStorage storage = new PacedStorage(warehouse, () -> {}, false);
+        PacedStorage storage = new PacedStorage(warehouse, _ -> {}, false);
         List<Look> looks = new ArrayList<>();
         do {
             looks.add(new Look(
@@ -668,6 +671,37 @@ class ManagedTablesTest {
         assertThat(append("t", erased.getLast())).isEqualTo(status);
         sweep(catalog.owner);
         assertThat(catalog.files).doesNotContain(erased.get(1).location()).containsAll(reached());
+    }
+
+    /** S3 counts each file of a batch as a write. */
+    @Test
+    void bulkDeletionsAreSmallAndPaidForByTheFile() {
+        Table table = managedTable();
+        AppendFiles append = table.newFastAppend();
+        Stream.generate(() -> catalog.newFile(0)).limit(700).forEach(append::appendFile);
+        append.commit();
+        table.newDelete().deleteFromRowFilter(Expressions.alwaysTrue()).commit();
+        catalog.append("t");
+        expire(_ -> true);
+        makeDue();
+        List<Integer> batches = new CopyOnWriteArrayList<>();
+        FileIO inBulk = Reflection.newProxy(SupportsBulkOperations.class, (_, method, arguments) -> {
+            if (!method.getName().equals("deleteFiles")) {
+                return method.invoke(catalog.io, arguments);
+            }
+            batches.add(Iterables.size((Iterable<?>) arguments[0]));
+            ((Iterable<?>) arguments[0]).forEach(file -> catalog.io.deleteFile((String) file));
+            return null;
+        });
+        Warehouse warehouse =
+                new Warehouse(inBulk, List.of(catalog.warehouse), true, new Parallel(Platform.system()), () -> true);
+        List<Integer> paid = new CopyOnWriteArrayList<>();
+        PacedStorage storage = new PacedStorage(warehouse, paid::add, false);
+
+        new Look(new CollectorRows(catalog.ledger, tableId()), storage, Integer.MAX_VALUE, 1000).carryOut(warehouse::roots);
+
+        assertThat(batches).hasSizeGreaterThan(2).allMatch(files -> files <= 250);
+        assertThat(paid).filteredOn(files -> files > 0).isEqualTo(batches);
     }
 
     @Test

@@ -8,11 +8,13 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RequestBudgetTest {
-    @Test
-    void requestsKeepToTheRateHoweverLongTheCollectorWasIdle() {
+    @ParameterizedTest
+    @CsvSource({"100, 1000, 0", "5000, 200, 250", "10, 40, 250"})
+    void requestsAndTheirFilesKeepToTheRateHoweverLongTheCollectorWasIdle(int rate, int requests, int files) {
         AtomicLong nanos = new AtomicLong();
         Platform clock = Reflection.newProxy(Platform.class, (_, method, arguments) -> switch (method.getName()) {
             case "nanoTime" -> nanos.get();
@@ -20,11 +22,11 @@ class RequestBudgetTest {
                 CompletableFuture.runAsync(() -> nanos.addAndGet(((Duration) arguments[0]).toNanos()), Runnable::run);
             default -> null;
         });
-        RequestBudget budget = new RequestBudget(clock, 100);
+        RequestBudget budget = new RequestBudget(clock, rate);
         long start = nanos.addAndGet(Duration.ofHours(1).toNanos());
 
-        IntStream.range(0, 1000).forEach(_ -> budget.spend());
+        IntStream.range(0, requests).forEach(_ -> budget.spend(files));
 
-        assertThat(Duration.ofNanos(nanos.get() - start)).isBetween(Duration.ofMillis(9800), Duration.ofSeconds(10));
+        assertThat(Duration.ofNanos(nanos.get() - start)).isBetween(Duration.ofMillis(9800 - files), Duration.ofSeconds(10));
     }
 }

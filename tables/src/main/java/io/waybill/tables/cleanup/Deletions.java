@@ -18,7 +18,9 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Deletions {
     private static final long TIME_TO_START_MILLIS = Duration.ofMinutes(5).toMillis();
     private static final int TRIES_PER_FILE = 3;
-    private static final int FILES_PER_REQUEST = 1000;
+
+    /** S3 takes 1,000, but counts each as a write. A batch that it slows down or times out leaves all its names in doubt. */
+    private static final int FILES_PER_REQUEST = 250;
 
     private final Ledger ledger;
     private final PacedStorage storage;
@@ -35,7 +37,7 @@ final class Deletions {
         this.startMillis = startMillis;
     }
 
-    /** In any order, with as few requests as storage allows. Returns the files that storage will not delete. */
+    /** In any order, in bulk where storage allows. Returns the files that storage will not delete. */
     List<String> deleteAll(List<String> files) {
         if (files.size() <= 2 || !storage.warehouse().deletesInBulk()) {
             storage.warehouse().parallel().forEach(files, this::delete);
@@ -54,7 +56,7 @@ final class Deletions {
 
     /** Returns whether all are gone. If not, only a request for each file shows which. */
     private boolean deleteInBulk(List<String> files) {
-        storage.pace();
+        storage.paceBulkDeletion(files.size());
         requireTimeToStart();
         unanswered.addAll(files);
         try {

@@ -12,6 +12,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.apache.iceberg.io.FileInfo;
 import org.slf4j.Logger;
@@ -28,7 +29,7 @@ public final class PacedStorage {
     private final Warehouse warehouse;
     private final boolean hidesRetries;
     private final RateLimiter warnings;
-    private final Runnable budget;
+    private final IntConsumer budget;
     private final BooleanSupplier isWanted;
     private final Semaphore room;
     private final Semaphore cores;
@@ -36,10 +37,10 @@ public final class PacedStorage {
     private final LongAdder deletedFiles;
 
     /**
-     * @param budget returns once there is room for another request
+     * @param budget returns once there is room for another request, which deletes so many files in bulk
      * @param hidesRetries whether the FileIO may repeat a deletion without saying so
      */
-    public PacedStorage(Warehouse warehouse, Runnable budget, boolean hidesRetries) {
+    public PacedStorage(Warehouse warehouse, IntConsumer budget, boolean hidesRetries) {
         this.hidesRetries = hidesRetries;
         this.warnings = RateLimiter.create(1);
         this.warehouse = warehouse;
@@ -98,7 +99,11 @@ public final class PacedStorage {
     }
 
     void pace() {
-        budget.run();
+        paceBulkDeletion(0);
+    }
+
+    void paceBulkDeletion(int files) {
+        budget.accept(files);
         requests.increment();
     }
 
