@@ -37,6 +37,24 @@ class UnknownOutcomeTest {
         assertThat(reply.body()).asString(UTF_8).contains("No majority", "\"code\":" + status);
     }
 
+    /** The specification has the library last in this header, and knows no other. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            pyiceberg/0.13.0 (cpython 3.11.4),               504
+            dagster/1.9 pyiceberg/0.13.0,                    504
+            iceberg-rust/0.9.0,                              504
+            Trino/490 iceberg-java/1.14.0 (jvm 25; ubuntu),  503
+            curl/8.5.0 (not pyiceberg/1),                    503
+            """)
+    void aLibraryMayNameItselfOnlyAsTheUserAgent(String agent, int status) {
+        node.catalog = _ -> Reply.error(Problem.UNAVAILABLE, "No majority");
+
+        var reply = node.start("POST", "/v1/namespaces/db/tables/t", "{}".getBytes(UTF_8), "User-Agent", agent)
+                .join();
+
+        assertThat(reply.statusCode()).isEqualTo(status);
+    }
+
     @ParameterizedTest
     @CsvSource(textBlock = """
             PyIceberg 0.11.1,      X-No-Key,        t,        504

@@ -13,6 +13,7 @@ import io.waybill.protocol.Headers;
 import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Delegation;
 import io.waybill.server.http.Call;
+import io.waybill.server.http.ClientLibrary;
 import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Route.Access;
@@ -156,7 +157,7 @@ public final class IcebergApi {
         if (intent != null) {
             parameters.put("intent", intent);
         }
-        String library = library(call);
+        String library = ClientLibrary.of(call.headers());
         if (library != null) {
             parameters.put("library", library);
         }
@@ -176,12 +177,6 @@ public final class IcebergApi {
                 false,
                 false,
                 call.abandoned());
-    }
-
-    /** Before 0.11, PyIceberg names itself only as the user agent. */
-    private static @Nullable String library(Call call) {
-        String agent = call.header("User-Agent");
-        return agent != null && agent.startsWith("PyIceberg/") ? agent : call.header("X-Client-Version");
     }
 
     static Namespace namespace(String levels) {

@@ -25,8 +25,8 @@ final class UnknownOutcome {
 
     /** Iceberg's Java library resends at a 503. Others know only the statuses that the protocol calls unknown. */
     private static boolean needs504(Call call) {
-        String library = call.header("X-Client-Version");
-        if (library != null && !library.startsWith("Apache Iceberg")) {
+        String library = ClientLibrary.of(call.headers());
+        if (library != null && !library.startsWith(ClientLibrary.JAVA)) {
             return true;
         }
         // Iceberg 1.10, which sends no key, deletes the manifests of a create that gets a 503. The body is not parsed
