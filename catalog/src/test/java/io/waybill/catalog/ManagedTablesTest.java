@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.reflect.Reflection;
@@ -50,6 +51,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
 import org.apache.iceberg.RowDelta;
@@ -61,12 +63,10 @@ import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.NotFoundException;
+import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.io.BulkDeletionFailureException;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.SupportsBulkOperations;
-import com.google.common.collect.Iterables;
-import org.apache.iceberg.AppendFiles;
-import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -698,7 +698,8 @@ class ManagedTablesTest {
         List<Integer> paid = new CopyOnWriteArrayList<>();
         PacedStorage storage = new PacedStorage(warehouse, paid::add, false);
 
-        new Look(new CollectorRows(catalog.ledger, tableId()), storage, Integer.MAX_VALUE, 1000).carryOut(warehouse::roots);
+        new Look(new CollectorRows(catalog.ledger, tableId()), storage, Integer.MAX_VALUE, 1000)
+                .carryOut(warehouse::roots);
 
         assertThat(batches).hasSizeGreaterThan(2).allMatch(files -> files <= 250);
         assertThat(paid).filteredOn(files -> files > 0).isEqualTo(batches);

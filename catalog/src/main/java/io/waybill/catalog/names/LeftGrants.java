@@ -112,7 +112,7 @@ public record LeftGrants(Transaction transaction, Name name) {
 
     /** Marks the name's grants, as it becomes free. The UUID is null only if the transaction is already stale. */
     public void leave(@Nullable String uuid, Caller caller) {
-        if (mark(requireNonNullElse(uuid, ""))) {
+        if (mark(requireNonNullElse(uuid, "")) || !caller.principal().isAnonymous()) {
             new LastUsers(name.ofTable(), requireNonNullElse(uuid, ""))
                     .note(transaction, caller.principal(), grantees());
         }

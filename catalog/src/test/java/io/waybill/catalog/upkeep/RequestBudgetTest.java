@@ -27,6 +27,7 @@ class RequestBudgetTest {
 
         IntStream.range(0, requests).forEach(_ -> budget.spend(files));
 
-        assertThat(Duration.ofNanos(nanos.get() - start)).isBetween(Duration.ofMillis(9800 - files), Duration.ofSeconds(10));
+        assertThat(Duration.ofNanos(nanos.get() - start))
+                .isBetween(Duration.ofMillis(9800 - files), Duration.ofSeconds(10));
     }
 }

@@ -1,17 +1,22 @@
 package io.waybill.harness.protocol;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.cli.LocalCluster;
 import io.waybill.harness.operations.Operator;
 import io.waybill.storage.Storage;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.iceberg.ContentFileParser;
@@ -19,14 +24,18 @@ import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.rest.responses.LoadTableResponseParser;
+import org.apache.iceberg.util.JsonUtil;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the signer that a reply names will sign, once names, grants or directories have changed. */
 class SignedAccessTest {
-    private static final String SECRET = "s".repeat(32);
+    private static final String SECRET = "s+/%=".repeat(8);
 
     private static LocalCluster cluster;
     private static Rest admin;
@@ -246,6 +255,79 @@ class SignedAccessTest {
     @Test
     void aGrantOnOneNamespaceDoesNotOpenTheMetrics() {
         assertThat(writer.get("/metrics").status()).isEqualTo(403);
+    }
+
+    /** From 1.13 on Iceberg posts to the plain endpoint, and only echoes the properties that it was given. */
+    @Test
+    void echoedPropertiesNameAStagedRenamedOrDroppedTable() {
+        ObjectNode stage = (ObjectNode) JsonUtil.parse(Bodies.createTable("staged", 1), json -> json);
+        JsonNode staged = succeed(
+                        writer.post(tables, stage.put("stage-create", true).toString()))
+                .json();
+        assertThat(signPlainly(writer, "staged", staged, "PUT", fileIn(staged)).status())
+                .isEqualTo(200);
+
+        JsonNode renamed = create(writer);
+        rename("t", team, "old");
+        assertThat(signPlainly(writer, "t", renamed, "GET", fileIn(renamed)).status())
+                .isEqualTo(200);
+
+        JsonNode dropped = create(writer);
+        succeed(writer.send("DELETE", tables + "/t", ""));
+        assertThat(signPlainly(writer, "t", dropped, "DELETE", fileIn(dropped)).status())
+                .isEqualTo(200);
+        assertThat(signPlainly(writer, "t", dropped, "DELETE", fileIn(renamed)).status())
+                .isEqualTo(403);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"/iceberg, /iceberg", "/a/b/, /a/b", "'', ''", "@elsewhere.test, ''", "/a?b, ''"})
+    void aBulkDeletionIsSentBackThroughAProxysPrefix(String stated, String prefix) {
+        JsonNode table = create(writer);
+        String bucket = "s3://" + URI.create(fileIn(table)).getHost();
+
+        Rest.Answer signed =
+                signPlainly(writer.with("X-Forwarded-Prefix", stated), "t", table, "POST", bucket + "?delete");
+
+        URI sentTo = URI.create(succeed(signed).json().path("uri").asText());
+        assertThat(sentTo.getAuthority()).isEqualTo(cluster.uris().getFirst().getAuthority());
+        assertThat(sentTo.getPath()).startsWith(prefix + tables + "/t/sign/delete/");
+    }
+
+    /** OAuth2 has clients form-encode both parts, and Iceberg's own do not. */
+    @Test
+    void aBasicLoginMayBeEncodedOrNot() {
+        String credential =
+                waybill("principal", "add", "etl@" + team).get("credential").asText();
+
+        assertThat(basicLogin(credential)).isEqualTo(200);
+        assertThat(basicLogin(credential.replace("@", "%40"))).isEqualTo(200);
+        assertThat(basicLogin("admin:" + SECRET)).isEqualTo(200);
+        assertThat(basicLogin("admin:" + URLEncoder.encode(SECRET, UTF_8))).isEqualTo(200);
+        assertThat(basicLogin("admin:" + URLEncoder.encode(SECRET + "x", UTF_8)))
+                .isEqualTo(401);
+        assertThat(basicLogin("%:%")).isEqualTo(401);
+    }
+
+    private static int basicLogin(String credential) {
+        return Rest.at(cluster.uris().getFirst())
+                .with("Authorization", "Basic " + Base64.getEncoder().encodeToString(credential.getBytes(UTF_8)))
+                .post("/v1/oauth/tokens", "grant_type=client_credentials")
+                .status();
+    }
+
+    private Rest.Answer signPlainly(Rest sender, String name, JsonNode reply, String method, String file) {
+        ObjectNode request = JsonUtil.mapper()
+                .createObjectNode()
+                .put("method", method)
+                .put("uri", file.replace("s3://", cluster.storageProperties().get("s3.endpoint") + "/"))
+                .putPOJO(
+                        "properties",
+                        LoadTableResponseParser.fromJson(reply)
+                                .remoteSigningConfig()
+                                .properties());
+        request.putObject("headers");
+        return sender.post(tables + "/" + name + "/sign", request.toString());
     }
 
     private JsonNode create(Rest creator) {

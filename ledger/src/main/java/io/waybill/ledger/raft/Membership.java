@@ -116,7 +116,8 @@ public final class Membership {
         long term = leadership.term();
         List<Member> voters = engine.roster().voters().stream()
                 .filter(voter -> eligible.test(voter.id()))
-                .filter(voter -> !isStranded(voter.id()) || !network.reachability().hasQuorum(config.self().id()))
+                .filter(voter -> !isStranded(voter.id())
+                        || !network.reachability().hasQuorum(config.self().id()))
                 .toList();
         Survey.take(network, voters).profiles().entrySet().stream()
                 .filter(voter -> voter.getValue().ready() && !voter.getKey().equals(config.self()))

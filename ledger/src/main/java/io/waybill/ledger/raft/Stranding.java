@@ -65,7 +65,8 @@ final class Stranding {
         List<Member> heirs = engine.roster().voters().stream()
                 .filter(voter -> reachability.hasQuorum(voter.id()))
                 .toList();
-        List<Member> sound = heirs.stream().filter(heir -> reachability.canMark(heir.id())).toList();
+        List<Member> sound =
+                heirs.stream().filter(heir -> reachability.canMark(heir.id())).toList();
         return sound.isEmpty() ? heirs : sound;
     }
 
@@ -81,8 +82,10 @@ final class Stranding {
     /** JRaft refuses until a term's first entry, or a change of voters, is committed. An heir with the whole log can do without it. */
     private void handOver(Member heir, LogId heirsLast, long term) {
         LOG.warn("Node {} reaches too few voters that can write marks, and hands over to {}", self.id(), heir.id());
-        if (!engine.node().transferLeadershipTo(Peers.peer(heir)).isOk() && LogIds.reaches(heirsLast, engine.lastEntry())) {
-            var _ = network.call(heir, Topic.TAKE_OVER, engine.takeOverRequest(heir, term).toByteArray(), PATIENCE.toMillis());
+        if (!engine.node().transferLeadershipTo(Peers.peer(heir)).isOk()
+                && LogIds.reaches(heirsLast, engine.lastEntry())) {
+            var _ = network.call(
+                    heir, Topic.TAKE_OVER, engine.takeOverRequest(heir, term).toByteArray(), PATIENCE.toMillis());
         }
     }
 }

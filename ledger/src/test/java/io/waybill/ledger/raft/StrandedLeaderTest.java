@@ -112,7 +112,9 @@ class StrandedLeaderTest {
         cut(followers.getFirst(), followers.getLast());
 
         long term = cluster.node(leader).status().term();
-        Connection.engineOf(cluster.node(leader)).node().transferLeadershipTo(Peers.peer(cluster.member(followers.getFirst())));
+        Connection.engineOf(cluster.node(leader))
+                .node()
+                .transferLeadershipTo(Peers.peer(cluster.member(followers.getFirst())));
         await().until(() -> cluster.node(leader).status().term() > term);
 
         assertServiceFrom(followers.getFirst(), followers.getLast());
@@ -121,8 +123,8 @@ class StrandedLeaderTest {
 
     private void start(int voters) {
         cluster = new TestCluster(root, voters);
-        cluster.tuning = config -> 
-                config.packetFilter((peer, _, bytes) -> bytes < LARGER_THAN_ANY_ECHO || !stuckAtLargeEntry.contains(peer));
+        cluster.tuning = config -> config.packetFilter(
+                (peer, _, bytes) -> bytes < LARGER_THAN_ANY_ECHO || !stuckAtLargeEntry.contains(peer));
         cluster.storageOf = this::storageOf;
         leader = cluster.startAll().leader();
         followers = cluster.others(leader);

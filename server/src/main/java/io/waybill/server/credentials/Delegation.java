@@ -69,6 +69,9 @@ public final class Delegation implements AutoCloseable {
     /** The catalog's tag, then whose handout came with it, and until when that is fresh. Any node can judge it. */
     private static final Pattern TAG = Pattern.compile("(?:W/)?(\"[^\"~]+)~(\\w+)~(\\d{1,18})\"");
 
+    /** @param identity the client's word for its table's {@link Permit#identity} */
+    private record Asker(Principal principal, Map<String, String> identity) {}
+
     private final Grants grants;
     private final DirectoryFinder finder;
     private final Mechanism mechanism;
@@ -93,7 +96,7 @@ public final class Delegation implements AutoCloseable {
                 "GET " + TABLE + "/credentials",
                 Access.READER,
                 call -> serve(
-                        permitByGrants(call, tableOf.apply(call)),
+                        permitByGrants(new Asker(call.principal(), call.query()), tableOf.apply(call)),
                         permit -> mechanism.handOut(permit).thenApply(Handout::alone))));
         mechanism
                 .posts()
@@ -101,7 +104,9 @@ public final class Delegation implements AutoCloseable {
                         "POST " + TABLE + "/" + path,
                         Access.READER,
                         call -> serve(
-                                permitToSign(call, tableOf.apply(call)),
+                                Signing.identityIn(call)
+                                        .thenCompose(identity -> permitToSign(
+                                                new Asker(call.principal(), identity), tableOf.apply(call))),
                                 permit -> supplyAsync(() -> handler.apply(call, permit), Threads.VIRTUAL)))));
         return routes;
     }
@@ -128,15 +133,15 @@ public final class Delegation implements AutoCloseable {
     }
 
     /** A query that runs across a rename keeps its table, if its principal has a grant on both names. */
-    private CompletableFuture<Permit> permitByGrants(Call call, TableIdentifier name) {
-        String uuid = call.query().get(Permit.UUID);
-        return grants.privilegeOf(call.principal(), name, null).thenCompose(privilege -> {
-            CompletableFuture<Permit> byName = permit(call, name, privilege);
+    private CompletableFuture<Permit> permitByGrants(Asker asker, TableIdentifier name) {
+        String uuid = asker.identity().get(Permit.UUID);
+        return grants.privilegeOf(asker.principal(), name, null).thenCompose(privilege -> {
+            CompletableFuture<Permit> byName = permit(asker, name, privilege);
             return uuid == null
                     ? byName
                     : byName.handle((permit, failure) -> failure == null && uuid.equals(permit.uuid()))
                             .thenCompose(isMeant -> isMeant ? completedFuture(name) : finder.follow(name, uuid))
-                            .thenCompose(now -> now.equals(name) ? byName : afterRename(call, now));
+                            .thenCompose(now -> now.equals(name) ? byName : afterRename(asker, now));
         });
     }
 
@@ -144,9 +149,9 @@ public final class Delegation implements AutoCloseable {
      * Vended keys outlast a swap or a drop, so signatures go on too, for the {@link LastUsers} that still have their grant on
      * the name.
      */
-    private CompletableFuture<Permit> permitToSign(Call call, TableIdentifier name) {
-        String uuid = call.query().get(Permit.UUID);
-        CompletableFuture<Permit> usual = permitByGrants(call, name);
+    private CompletableFuture<Permit> permitToSign(Asker asker, TableIdentifier name) {
+        String uuid = asker.identity().get(Permit.UUID);
+        CompletableFuture<Permit> usual = permitByGrants(asker, name);
         if (uuid == null) {
             return usual;
         }
@@ -157,7 +162,7 @@ public final class Delegation implements AutoCloseable {
                     return permit;
                 })
                 .exceptionallyCompose(failure -> Throwables.getRootCause(failure) instanceof Refusal refusal
-                        ? permitToFinish(call.principal(), name, uuid, refusal.problem())
+                        ? permitToFinish(asker.principal(), name, uuid, refusal.problem())
                                 .thenCompose(permit -> permit.map(CompletableFuture::completedFuture)
                                         .orElse(usual))
                         : usual);
@@ -191,15 +196,17 @@ public final class Delegation implements AutoCloseable {
                 });
     }
 
-    private CompletableFuture<Permit> permit(Call call, TableIdentifier name, Privilege privilege) {
+    private CompletableFuture<Permit> permit(Asker asker, TableIdentifier name, Privilege privilege) {
         // A staged table's files are open only to those who could create it.
         return finder.find(
-                        name, null, privilege == Privilege.WRITE ? call.query().get(Permit.STAGED) : null)
-                .thenApply(found -> found.permit(call.principal(), privilege, name));
+                        name,
+                        null,
+                        privilege == Privilege.WRITE ? asker.identity().get(Permit.STAGED) : null)
+                .thenApply(found -> found.permit(asker.principal(), privilege, name));
     }
 
-    private CompletableFuture<Permit> afterRename(Call call, TableIdentifier now) {
-        return grants.privilegeOf(call.principal(), now, null)
+    private CompletableFuture<Permit> afterRename(Asker asker, TableIdentifier now) {
+        return grants.privilegeOf(asker.principal(), now, null)
                 .exceptionally(failure -> {
                     // The usual reason would show the new name.
                     throw Rejection.in(failure) == null
@@ -208,7 +215,7 @@ public final class Delegation implements AutoCloseable {
                                     Problem.FORBIDDEN,
                                     "The table has been renamed, and the principal has no grant on its new name");
                 })
-                .thenCompose(privilege -> permit(call, now, privilege));
+                .thenCompose(privilege -> permit(asker, now, privilege));
     }
 
     /** A 304 keeps the client's handout in use too, so it counts only if that is fresh and suits the caller. */
@@ -299,6 +306,7 @@ public final class Delegation implements AutoCloseable {
                             var _ = refusalIn(failure);
                             return Handout.of(
                                     mechanism.referral(NOWHERE.permit(principal, privilege, table)),
+                                    Map.of(),
                                     null,
                                     null,
                                     Instant.EPOCH);

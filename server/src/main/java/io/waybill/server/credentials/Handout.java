@@ -16,13 +16,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a client is told in order to reach a table's files. It may hold secrets, which its text form does not show.
  *
- * @param fields the JSON fields {@code config} and {@code storage-credentials}, and a closing brace
+ * @param fields the JSON fields {@code config}, {@code storage-credentials} and perhaps {@code remote-signing-config}, and a closing brace
  * @param freshUntil until when it may be given out, or confirmed by a 304
  */
 record Handout(Segment fields, Instant freshUntil) {
-    /** @param prefix what the locations begin with that the keys in {@code config} open, or null if it has none */
+    /**
+     * @param toEcho what a signer must repeat in each request, or nothing if the client has none
+     * @param prefix what the locations begin with that the keys in {@code config} open, or null if it has none
+     */
     static Handout of(
-            Map<String, String> settings, @Nullable String kmsKey, @Nullable String prefix, Instant freshUntil) {
+            Map<String, String> settings,
+            Map<String, String> toEcho,
+            @Nullable String kmsKey,
+            @Nullable String prefix,
+            Instant freshUntil) {
         Map<String, String> config = new TreeMap<>(settings);
         if (kmsKey != null) {
             config.putAll(Map.of("s3.sse.type", "kms", "s3.sse.key", kmsKey));
@@ -32,6 +39,9 @@ record Handout(Segment fields, Instant freshUntil) {
         ArrayNode credentials = json.putArray("storage-credentials");
         if (prefix != null) {
             credentials.addObject().put("prefix", prefix).putPOJO("config", config);
+        }
+        if (!toEcho.isEmpty()) {
+            json.putObject("remote-signing-config").putPOJO("properties", toEcho);
         }
         return new Handout(Segment.compressed(json.toString().substring(1).getBytes(UTF_8)), freshUntil);
     }

@@ -1,5 +1,7 @@
 package io.waybill.server.credentials;
 
+import static java.util.stream.Collectors.joining;
+
 import io.waybill.catalog.Principal;
 import io.waybill.catalog.names.Managed;
 import io.waybill.catalog.names.TableDirectories;
@@ -22,10 +24,10 @@ record Permit(
         @Nullable String uuid,
         TableDirectories directories,
         boolean staged) {
-    /** The query parameter by which a staged table's client names its directory. */
+    /** The parameter by which a staged table's client names its directory. */
     static final String STAGED = "staged";
 
-    /** The query parameter by which a client names the table that it loaded, whatever that is called by now. */
+    /** The parameter by which a client names the table that it loaded, whatever that is called by now. */
     static final String UUID = "table-uuid";
 
     enum Action {
@@ -68,9 +70,17 @@ record Permit(
                         encode(String.join("\u001f", table.namespace().levels())),
                         encode(table.name()),
                         name,
-                        staged
-                                ? "?" + STAGED + "=" + encode(directories.own().getFirst())
-                                : uuid == null ? "" : "?" + UUID + "=" + encode(uuid));
+                        identity().entrySet().stream()
+                                .map(only -> "?" + only.getKey() + "=" + encode(only.getValue()))
+                                .collect(joining()));
+    }
+
+    /** What a client says besides the name, to tell which table it means. It has one entry at most. */
+    Map<String, String> identity() {
+        if (staged) {
+            return Map.of(STAGED, directories.own().getFirst());
+        }
+        return uuid == null ? Map.of() : Map.of(UUID, uuid);
     }
 
     static String encode(String text) {

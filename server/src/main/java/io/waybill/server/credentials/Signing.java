@@ -1,6 +1,7 @@
 package io.waybill.server.credentials;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -9,6 +10,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.waybill.catalog.Reply;
 import io.waybill.protocol.Problem;
 import io.waybill.server.http.Call;
+import io.waybill.server.http.Threads;
 import io.waybill.storage.s3.EngineSigner;
 import io.waybill.storage.s3.EngineSigner.Signed;
 import io.waybill.tables.Refusal;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.iceberg.util.JsonUtil;
 
 /**
@@ -31,6 +35,8 @@ public final class Signing extends Mechanism {
     private static final int MAX_BODY_BYTES = 2 << 20;
 
     private static final int BYTES_PER_HANDOUT = 2 << 10;
+
+    private static final Pattern PATH_PREFIX = Pattern.compile("(/[\\w.~%/-]{0,1000}?[\\w.~-])/?");
 
     /** A handout holds nothing that expires. */
     private static final Instant FOR_EVER = Instant.parse("9999-01-01T00:00:00Z");
@@ -64,8 +70,7 @@ public final class Signing extends Mechanism {
         String endpoint = permit.endpoint("sign");
         Map<String, String> config = new HashMap<>(permit.clientConfig());
         config.put("s3.remote-signing-enabled", "true");
-        // Iceberg 1.10 and PyIceberg know only the second name. A client's default endpoint would not name a staged
-        // table.
+        // Iceberg 1.10 and PyIceberg know only the second name. From 1.13 on it reads neither, and echoes the identity.
         config.put("signer.endpoint", endpoint);
         config.put("s3.signer.endpoint", endpoint);
         config.put("s3.signer", "S3V4RestSigner");
@@ -78,7 +83,11 @@ public final class Signing extends Mechanism {
         return completedFuture(handouts.get(
                 permit,
                 _ -> Handout.of(
-                        referral(permit), terms.kmsKeys().of(permit.table().namespace()), null, FOR_EVER)));
+                        referral(permit),
+                        permit.identity(),
+                        terms.kmsKeys().of(permit.table().namespace()),
+                        null,
+                        FOR_EVER)));
     }
 
     @Override
@@ -89,6 +98,20 @@ public final class Signing extends Mechanism {
                 "sign/delete/{bucket}",
                 (call, permit) -> deletions.serve(
                         permit, call.variable("bucket"), requireSmall(call).body()));
+    }
+
+    /** A client's {@link Permit#identity}: in the query of the endpoint that it was given, or else among its request's properties. */
+    static CompletableFuture<Map<String, String>> identityIn(Call call) {
+        boolean isNamed = call.query().containsKey(Permit.UUID) || call.query().containsKey(Permit.STAGED);
+        return isNamed || !call.variable("bucket").isEmpty()
+                ? completedFuture(call.query())
+                : supplyAsync(() -> echoedIn(requireSmall(call).json()), Threads.VIRTUAL);
+    }
+
+    private static Map<String, String> echoedIn(JsonNode request) {
+        return request.hasNonNull("properties")
+                ? Refusal.ifInvalid(() -> JsonUtil.getStringMap("properties", request))
+                : Map.of();
     }
 
     private Reply sign(Call call, Permit permit) {
@@ -111,12 +134,13 @@ public final class Signing extends Mechanism {
         return Reply.json(reply).with("Cache-Control", "no-cache");
     }
 
-    /** Only the caller is told this address and given its own token back, so its word for the host is enough. */
+    /** Only the caller is told this address and given its own token back, so its word for the host and the prefix is enough. */
     private Signed toThisNode(Call call, Permit permit, StorageRequest request) {
         String scheme = call.header("X-Forwarded-Proto", "").equals("https") ? "https" : self.getScheme();
+        Matcher prefix = PATH_PREFIX.matcher(call.header("X-Forwarded-Prefix", ""));
         return new Signed(
-                scheme + "://" + call.header("Host", self.getAuthority()) + "/"
-                        + permit.endpoint("sign/delete/" + Permit.encode(request.bucket())),
+                scheme + "://" + call.header("Host", self.getAuthority()) + (prefix.matches() ? prefix.group(1) : "")
+                        + "/" + permit.endpoint("sign/delete/" + Permit.encode(request.bucket())),
                 Map.of("authorization", "Bearer " + call.credentials("Bearer")));
     }
 

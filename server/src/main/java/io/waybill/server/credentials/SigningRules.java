@@ -33,7 +33,7 @@ record SigningRules(Permit permit, List<String> kmsKeys) {
             "encoding-type",
             "fetch-owner",
             "x-id");
-    private static final Pattern KNOWN_HEADER = Pattern.compile("if-none-match|x-amz-("
+    private static final Pattern KNOWN_HEADER = Pattern.compile("if-none-match|content-(md5|type)|x-amz-("
             + "content-sha256|decoded-content-length|trailer|te|user-agent|sdk-checksum-algorithm|mp-object-size"
             + "|storage-class|metadata-directive|expected-bucket-owner"
             + "|(checksum-|meta-(?!snowball)|copy-source|server-side-encryption)[a-z0-9_.-]*)");

@@ -10,6 +10,7 @@ import java.net.URI;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.iceberg.util.JsonUtil;
 
@@ -18,7 +19,7 @@ import org.apache.iceberg.util.JsonUtil;
  *
  * @param origin the scheme, host and port, as a {@code Host} header spells them
  * @param location what the host and path name together, as {@code s3://bucket/key}
- * @param headers in lower case, and only those that can change what the request does
+ * @param headers in lower case, and only those that can change what the request does, or that a store wants signed
  */
 record StorageRequest(
         String method,
@@ -29,6 +30,9 @@ record StorageRequest(
         Map<String, String> headers) {
     private static final int MAX_TEXT = 8 << 10;
     private static final int MAX_HEADERS = 100;
+    /** Amazon refuses an unsigned digest, and some releases of Ceph an unsigned type. */
+    private static final Set<String> OTHER_SIGNED = Set.of("if-none-match", "content-md5", "content-type");
+
     private static final CharMatcher PRINTABLE = CharMatcher.inRange(' ', '~');
 
     /** @throws IllegalArgumentException if it is not a request to one of these endpoints */
@@ -90,7 +94,7 @@ record StorageRequest(
         Map<String, String> headers = new HashMap<>();
         json.fieldNames().forEachRemaining(field -> {
             String name = Ascii.toLowerCase(requirePrintable(field));
-            if (name.startsWith("x-amz-") || name.equals("if-none-match")) {
+            if (name.startsWith("x-amz-") || OTHER_SIGNED.contains(name)) {
                 String value = JsonUtil.getStringList(field, json).stream()
                         .map(String::strip)
                         .collect(Collectors.joining(","));

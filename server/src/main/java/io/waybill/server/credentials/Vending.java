@@ -8,6 +8,7 @@ import com.google.common.base.Strings;
 import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.RateLimiter;
 import io.waybill.catalog.Reply;
+import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.protocol.Problem;
 import io.waybill.server.credentials.Permit.Action;
@@ -135,6 +136,10 @@ public final class Vending extends Mechanism {
         }
         try {
             return mint(permit);
+        } catch (Sts.PolicyTooLarge _) {
+            throw TableDirectories.withheld(
+                    "STS finds its policy too large beside the session tags of the nodes' identity."
+                            + " Turn those tags off, or give the table fewer or shorter directories");
         } catch (IOException e) {
             if (warnings.tryAcquire()) {
                 LOG.warn("No credentials can be vended. {}", e.getMessage());
@@ -162,6 +167,7 @@ public final class Vending extends Mechanism {
         Instant now = clock.instant();
         return Handout.of(
                 config,
+                signing == null ? Map.of() : permit.identity(),
                 terms.kmsKeys().of(namespace),
                 permit.where(Action.READ).stream().reduce(Strings::commonPrefix).orElseThrow(),
                 now.plus(Duration.between(now, keys.expiry()).dividedBy(2)));

@@ -10,6 +10,7 @@ import io.waybill.server.http.Rejection;
 import io.waybill.server.http.Route;
 import io.waybill.server.http.Urls;
 import io.waybill.server.security.Tokens.Bearer;
+import java.net.URLDecoder;
 import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -52,7 +53,7 @@ record TokenApi(Tokens tokens, RuleBook rules) {
         String basic = call.credentials("Basic");
         if (!basic.isEmpty()) {
             String[] parts = decode(basic).split(":", 2);
-            return withSecret(parts[0], parts.length == 2 ? parts[1] : "");
+            return withBasicSecret(formDecoded(parts[0]), parts.length == 2 ? parts[1] : "");
         }
         String subject = form.get("subject_token");
         if (subject == null) {
@@ -67,6 +68,25 @@ record TokenApi(Tokens tokens, RuleBook rules) {
 
     private Function<Rules, Tokens.Issued> withSecret(String principal, String secret) {
         return current -> tokens.issue(current, tokens.requireSecret(current, principal, secret));
+    }
+
+    /** OAuth2 has clients form-encode both parts, and Iceberg's do not. No name holds a % or a +, but a secret may. */
+    private Function<Rules, Tokens.Issued> withBasicSecret(String principal, String secret) {
+        return current -> {
+            try {
+                return withSecret(principal, secret).apply(current);
+            } catch (Rejection _) {
+                return withSecret(principal, formDecoded(secret)).apply(current);
+            }
+        };
+    }
+
+    private static String formDecoded(String text) {
+        try {
+            return URLDecoder.decode(text, UTF_8);
+        } catch (IllegalArgumentException _) {
+            return text;
+        }
     }
 
     private static String decode(String basic) {

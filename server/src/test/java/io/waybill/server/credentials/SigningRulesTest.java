@@ -170,6 +170,21 @@ class SigningRulesTest {
                 .noneMatch(header -> header.startsWith("x-amz-meta-"));
     }
 
+    /** Amazon refuses an unsigned digest, and some releases of Ceph an unsigned type. */
+    @Test
+    void theSignatureCoversAnUploadsDigestAndType() {
+        StorageRequest upload = parse(
+                "PUT",
+                STORE + "/lake/db/t/f",
+                Map.of("Content-MD5", "1B2M2Y8AsgTpgAmY7PhCfg==", "Content-Type", "text/plain", "User-Agent", "any"));
+        Map<String, String> admitted = new SigningRules(permit(Privilege.WRITE), List.of()).admit(upload);
+
+        assertThat(SIGNER.sign("PUT", upload.origin(), upload.path(), Map.of(), admitted, Instant.EPOCH)
+                        .headers()
+                        .get("authorization"))
+                .contains("SignedHeaders=content-md5;content-type;host;x-amz-");
+    }
+
     private static boolean signs(Privilege held, String method, String uri, Map<String, String> headers) {
         try {
             new SigningRules(permit(held), List.of("own")).admit(parse(method, uri, headers));

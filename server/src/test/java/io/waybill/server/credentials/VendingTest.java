@@ -11,6 +11,7 @@ import io.waybill.catalog.names.TableDirectories;
 import io.waybill.ledger.UnavailableException;
 import io.waybill.server.http.Urls;
 import io.waybill.storage.s3.Sts;
+import io.waybill.tables.Refusal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,6 +39,7 @@ class VendingTest {
     private final AtomicReference<Instant> now = new AtomicReference<>(Instant.parse("2030-01-01T00:00:00Z"));
     private final List<Map<String, String>> calls = new CopyOnWriteArrayList<>();
     private volatile boolean refusing;
+    private volatile String refusal = "";
     private HttpServer sts;
     private Vending vending;
 
@@ -53,7 +55,7 @@ class VendingTest {
                         + "</Expiration></Credentials></AssumeRoleResult></AssumeRoleResponse>";
                 calls.add(Urls.parameters(new String(call.getRequestBody().readAllBytes(), UTF_8)));
                 call.sendResponseHeaders(refuses ? 403 : 200, 0);
-                call.getResponseBody().write((refuses ? "" : keys).getBytes(UTF_8));
+                call.getResponseBody().write((refuses ? refusal : keys).getBytes(UTF_8));
             }
         });
         sts.start();
@@ -139,6 +141,19 @@ class VendingTest {
         }
         assertThatThrownBy(() -> configOf(permit("ana", "x".repeat(500)))).hasMessageContaining("STS takes 2048");
         assertThat(calls).isEmpty();
+    }
+
+    /** No retry helps, and a load goes on without keys only after a refusal. */
+    @Test
+    void aPolicyThatStsCannotPackIsARefusalAndNoOutage() {
+        refusal =
+                "<ErrorResponse><Error><Code>PackedPolicyTooLarge</Code><Message>112%</Message></Error></ErrorResponse>";
+        refusing = true;
+
+        assertThatThrownBy(() -> keyOf("ana"))
+                .rootCause()
+                .isInstanceOf(Refusal.class)
+                .hasMessageContaining("session tags");
     }
 
     private void pass(int minutes) {

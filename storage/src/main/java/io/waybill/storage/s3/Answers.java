@@ -46,8 +46,7 @@ final class Answers {
                     && response.body().length == 0
                     && (request.length() == 0 || !response.describesEmptyFile());
         }
-        return response.showsFile()
-                || !request.query().isEmpty();
+        return response.showsFile() || !request.query().isEmpty();
     }
 
     private static boolean findsNothing(HttpMethod method, Response response) {

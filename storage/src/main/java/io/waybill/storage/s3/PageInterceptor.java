@@ -70,8 +70,7 @@ public final class PageInterceptor implements ExecutionInterceptor {
         Function<String, @Nullable String> header =
                 name -> reply.firstMatchingHeader(name).orElse(null);
         return switch (operation) {
-            case "GetObject", "HeadObject" ->
-                StorageReplies.showsFile(names, header);
+            case "GetObject", "HeadObject" -> StorageReplies.showsFile(names, header);
             case "PutObject", "UploadPart" ->
                 StorageReplies.isStorages(names, header)
                         && !(hasContent(context) && StorageReplies.describesEmptyFile(header));

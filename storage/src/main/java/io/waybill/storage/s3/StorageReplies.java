@@ -80,7 +80,8 @@ final class StorageReplies {
     static boolean showsFile(Collection<String> names, Function<String, @Nullable String> header) {
         return !isWebPage(header)
                 && (isStorages(names, header)
-                        || (header.apply("last-modified") != null && Iterables.any(names, StorageReplies::isStoragesHeader)));
+                        || (header.apply("last-modified") != null
+                                && Iterables.any(names, StorageReplies::isStoragesHeader)));
     }
 
     /** A gateway may keep its pages in S3. No file of a table is HTML. */

@@ -14,6 +14,7 @@ import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.sts.StsClient;
 import software.amazon.awssdk.services.sts.model.Credentials;
+import software.amazon.awssdk.services.sts.model.PackedPolicyTooLargeException;
 import software.amazon.awssdk.services.sts.model.StsException;
 
 /** Asks a Security Token Service for temporary keys, as the identity with which the node reaches storage. */
@@ -28,6 +29,11 @@ public final class Sts implements AutoCloseable {
         public String toString() {
             return id;
         }
+    }
+
+    /** Amazon limits the packed size of a policy together with the caller's session tags, by a rule that only it knows. */
+    public static final class PolicyTooLarge extends IOException {
+        private static final long serialVersionUID = 1;
     }
 
     /** @param endpoint null for Amazon's in the storage's region */
@@ -57,6 +63,8 @@ public final class Sts implements AutoCloseable {
                             .policy(policy)
                             .durationSeconds(Math.toIntExact(lifetime.toSeconds())))
                     .credentials();
+        } catch (PackedPolicyTooLargeException _) {
+            throw new PolicyTooLarge();
         } catch (StsException e) {
             throw new IOException("STS refused: " + e.getMessage());
         } catch (SdkException e) {

@@ -81,7 +81,8 @@ final class Echoes {
         this.network = network;
     }
 
-    static CompletableFuture<byte[]> answer(byte[] echo, boolean ownAreLost, boolean stranded, boolean suspects, int lacks) {
+    static CompletableFuture<byte[]> answer(
+            byte[] echo, boolean ownAreLost, boolean stranded, boolean suspects, int lacks) {
         echo[0] = ownAreLost ? YES : 0;
         echo[1] = stranded ? YES : suspects ? MAYBE : 0;
         if (echo.length >= FLAG_BYTES) { // Those of 0.5.0 may be shorter.

@@ -39,7 +39,11 @@ public final class Reachability {
         dispatcher.answer(
                 Topic.ECHO,
                 (from, echo) -> Echoes.answer(
-                        echo, holdsFor(from, Echoes::areLost), !isMajorityWithout(Echoes::showACut), suspects(), lacks()));
+                        echo,
+                        holdsFor(from, Echoes::areLost),
+                        !isMajorityWithout(Echoes::showACut),
+                        suspects(),
+                        lacks()));
     }
 
     /** A chore calls this many times a second. */
@@ -109,7 +113,9 @@ public final class Reachability {
     }
 
     private int lacks() {
-        return (canMark.getAsBoolean() ? 0 : Echoes.LACKS_MARKS) | (hasQuorum(self.id()) ? 0 : Echoes.LACKS_QUORUM) | (isStranded(self.id()) ? Echoes.LACKS_LINKS : 0);
+        return (canMark.getAsBoolean() ? 0 : Echoes.LACKS_MARKS)
+                | (hasQuorum(self.id()) ? 0 : Echoes.LACKS_QUORUM)
+                | (isStranded(self.id()) ? Echoes.LACKS_LINKS : 0);
     }
 
     private boolean suspects() {
