@@ -43,7 +43,7 @@ class RestoreElsewhereTest {
         Files.move(dir.resolve("east"), dir.resolve("west"));
         Path settings = settings("west");
 
-        Operator.Result restore = waybill("backup", "restore", dir.resolve("backup"), "--config", settings);
+        Operator.Result restore = waybill("backup", "restore", dir.resolve("backup"), "--drill", "--config", settings);
 
         assertThat(restore.output()).contains("Restored");
         assertThat(restore.err()).contains("outside the warehouse", "refused: 1", "db.t");
