@@ -10,6 +10,8 @@ import io.waybill.client.transport.Answer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.GenericStatisticsFile;
@@ -31,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The Java client fetches a long history or many schemas only when asked for them, and then as of the version that it holds. */
 class LongHistoryTest extends OnACluster {
     private static final int SNAPSHOTS = 510;
+    private static final int WRITERS = 15;
 
     private final List<Answer> answers = new ArrayList<>();
     private WaybillCatalog catalog;
@@ -38,9 +41,18 @@ class LongHistoryTest extends OnACluster {
 
     @BeforeEach
     void growHistory() {
-        writer = client().loadTable(name);
-        IntStream.range(0, SNAPSHOTS).forEach(_ -> writer.newAppend().commit());
+        WaybillCatalog writers = client();
+        // Side by side, the commits share their writes to the log and to storage.
+        try (ExecutorService threads = Executors.newFixedThreadPool(WRITERS)) {
+            for (int i = 0; i < WRITERS; i++) {
+                Table table = writers.loadTable(name);
+                threads.execute(() -> IntStream.range(0, SNAPSHOTS / WRITERS)
+                        .forEach(_ -> table.newAppend().commit()));
+            }
+        }
+        writer = writers.loadTable(name);
         observed.refresh();
+        assertThat(observed.snapshots()).hasSize(SNAPSHOTS);
         answers.clear();
         catalog = client((attempt, wire) -> {
             answers.add(wire.send(attempt));
