@@ -8,8 +8,10 @@ from typing import Any
 import pyarrow as pa
 import pytest
 from conftest import Cluster
+from pyiceberg.exceptions import BadRequestError
 from pyiceberg.manifest import DataFileContent
 from pyiceberg.typedef import Record
+from pyiceberg.types import StringType
 from test_catalog import ours
 from test_inherited_bugs import described, stored, table_by_hour, table_of
 from test_rows import WRITES
@@ -86,3 +88,17 @@ def test_a_scan_filters_by_an_imported_partition_that_it_does_not_select(cluster
         files.append_data_file(described(table, path, 1, DataFileContent.DATA, partition=Record(7)))
 
     assert table.scan("hr = 7", ("id",)).to_arrow().to_pylist() == [{"id": 1}]
+
+
+def test_imported_values_pass_to_no_column_that_takes_their_name(cluster: Cluster, name: str) -> None:
+    table = ours(*cluster.uris).create_table(name, TRIP.schema)
+    table.add_files([stored(table, TRIP)])
+    table.update_schema().rename_column("origin", "start").commit()
+
+    with pytest.raises(BadRequestError, match="imported column origin would pass to another column"):
+        table.update_schema().add_column("origin", StringType()).commit()
+
+    table.overwrite(table.scan().to_arrow())
+    table.update_schema().add_column("origin", StringType()).commit()
+    (row,) = table.scan().to_arrow().to_pylist()
+    assert (row["start"], row["origin"]) == ("Leeds", None)

@@ -39,9 +39,8 @@ record ChangedDefaults(Set<Integer> columns) implements Misreading {
             table.schemas().forEach(older -> then.putAll(TypeUtil.indexById(older.asStruct())));
         }
         then.putAll(TypeUtil.indexById(former.asStruct()));
-        Set<Integer> changed = new TreeSet<>(now.keySet());
-        changed.removeIf(id -> isKept(then.get(id), now.get(id)));
-        return changed.isEmpty() ? Optional.empty() : Optional.of(new ChangedDefaults(changed));
+        now.values().removeIf(column -> isKept(then.getOrDefault(column.fieldId(), column), column));
+        return now.isEmpty() ? Optional.empty() : Optional.of(new ChangedDefaults(new TreeSet<>(now.keySet())));
     }
 
     /** Java widens a float's default by its bits, and PyIceberg by its digits. */
