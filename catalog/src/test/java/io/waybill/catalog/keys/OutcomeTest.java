@@ -2,7 +2,7 @@ package io.waybill.catalog.keys;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.waybill.ledger.Unpacker;
+import io.waybill.ledger.Packer;
 import io.waybill.protocol.Problem;
 import io.waybill.tables.Refusal;
 import org.junit.jupiter.api.Test;
@@ -21,17 +21,18 @@ class OutcomeTest {
     }
 
     @Test
-    void aNodeOfAnEarlierReleaseReadsCannotTellAsAnExpiredKey() {
-        Unpacker record = new Unpacker(CANNOT_TELL.pack());
+    void anExpiredKeyThatAnEarlierReleaseStoredForCannotTellIsReadAsThat() {
+        byte[] record = new Packer()
+                .tag('R')
+                .tag(Problem.KEY_EXPIRED.ordinal())
+                .text("Cannot tell: Run 2 has no record")
+                .pack();
 
-        assertThat((char) record.tag()).isEqualTo('R');
-        assertThat(Problem.values()[record.tag()]).isEqualTo(Problem.KEY_EXPIRED);
-        assertThat(record.text()).isEqualTo("Cannot tell: Run 2 has no record");
-        assertThat(record.hasMore()).isFalse();
+        assertThat(Outcome.read(record)).isEqualTo(CANNOT_TELL);
     }
 
     @Test
-    void theLookUpOfCannotTellHasNoStatusThatAnEarlierClientWouldReadAsADuplicate() {
+    void theLookUpOfCannotTellHasNoStatusThatAClientCouldReadAsADuplicate() {
         assertThat(CANNOT_TELL.describe())
                 .hasToString("{\"outcome\":\"cannot-tell\",\"message\":\"Run 2 has no record\"}");
     }
