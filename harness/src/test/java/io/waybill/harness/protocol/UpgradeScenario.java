@@ -68,7 +68,7 @@ abstract class UpgradeScenario {
         long stoppedAt;
     }
 
-    private record Decided(String credential, String key, String path, String body, int status, JsonNode answer) {}
+    record Decided(String credential, String key, String path, String body, int status, JsonNode answer) {}
 
     @AfterEach
     void stop() {
