@@ -71,6 +71,7 @@ Each page records one decision: the problem, the options with their numbers, and
 - [Properties that are shown and never stored](shown-properties.md)
 - [Only an admin loosens a table's protection](protection.md)
 - [A transaction that compacts its own files](self-compaction.md)
+- [Merge-on-read where a table gets upserts](merge-on-read-beside-upserts.md)
 - [One rule keeps deletes with the files that stay](deletes-stay-with-their-files.md)
 - [A placeholder for the history that a window hides](placeholder-snapshot.md)
 - [Deleting files a day late](deleting-files.md)

@@ -31,3 +31,5 @@ They build on the newest snapshot and do not say which one they read, so the req
 | Look for the deleted keys in the new files | A commit would read all of its data, and a MERGE may rightly insert such a key |
 
 None of the four was built.
+
+Release 0.6.0 [closed the rest](../merge-on-read-beside-upserts.md), and no longer dates files.

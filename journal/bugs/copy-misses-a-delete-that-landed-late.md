@@ -9,3 +9,5 @@
 - **Cost:** up to two more requests to storage, for a stock overwrite of a file that an equality delete reaches.
 - **Other branches** have no log of their moves, so `Arrivals` keeps a note of each one's last 32 publications for a day. `soDoesOneThatIsPublishedToAnotherBranch` failed before.
 - **Open,** by reading: a version may have no metadata file, as with Waybill's client, and the file of a publication to main may have left the metadata log. The earlier time counts then.
+
+Release 0.6.0 [closed the rest](../merge-on-read-beside-upserts.md), and no longer dates files.

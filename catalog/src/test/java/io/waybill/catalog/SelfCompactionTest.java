@@ -221,9 +221,23 @@ class SelfCompactionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, false", "2, true", "3, false", "3, true"})
-    void itLandsIfItsFirstTrySawThoseDeletes(int format, boolean byEquality) {
-        assertLands(true, overwriteAfterADelete(format, byEquality), compacted, 0);
+    @CsvSource({"2", "3"})
+    void itLandsIfItsFirstTrySawThoseDeletes(int format) {
+        assertLands(true, overwriteAfterADelete(format, false), compacted, 0);
+    }
+
+    /** Its rows may have been read before the transaction began. */
+    @ParameterizedTest
+    @CsvSource({"2", "3"})
+    void unlessTheyAreEqualityDeletes(int format) {
+        Transaction transaction = overwriteAfterADelete(format, true);
+        catalog.append("t");
+
+        assertThatThrownBy(transaction::commitTransaction).hasMessageContaining("may bring their rows back");
+        table.refresh();
+        assertThat(ScannedFiles.tasks(table, "main"))
+                .containsKey(older.location())
+                .doesNotContainKey(compacted.location());
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.TableState;
+import io.waybill.tables.state.WriteModes;
 
 /**
  * Decides which {@link ShownProperties} a table has now. Every reply that describes a table asks here, and its ETag or token
@@ -15,6 +16,7 @@ import io.waybill.tables.state.TableState;
 final class Shown {
     private final Ledger ledger;
     private final Copies copies;
+    private final WriteModes writeModes = new WriteModes();
 
     Shown(Ledger ledger) {
         this.ledger = ledger;
@@ -23,7 +25,8 @@ final class Shown {
 
     /** For every client. None knows which of a copy's files its original needs. */
     private ShownProperties toAll(TableState table, Inherited inherited) {
-        return copies.sharesFilesWithOriginal(table) ? ShownProperties.NO_GC : ShownProperties.NONE;
+        ShownProperties modes = writeModes.of(table);
+        return copies.sharesFilesWithOriginal(table) ? modes.and(ShownProperties.NO_GC) : modes;
     }
 
     /** For the endpoints that only Waybill's clients use. */

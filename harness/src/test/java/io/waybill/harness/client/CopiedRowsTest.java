@@ -2,12 +2,9 @@ package io.waybill.harness.client;
 
 import static io.waybill.catalog.IdBounds.ids;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.waybill.catalog.Lake;
-import java.time.Duration;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
 import org.apache.iceberg.OverwriteFiles;
@@ -71,7 +68,7 @@ class CopiedRowsTest extends OnACluster {
         OverwriteFiles update = update(stock.loadTable(name));
         delete(1);
 
-        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+        assertIsRefused(update);
     }
 
     @Test
@@ -110,24 +107,13 @@ class CopiedRowsTest extends OnACluster {
         });
     }
 
-    @Test
-    void aPublicationDoesNotDateADeleteThatItsBranchHadAlready() {
-        delete(1);
-        observed.manageSnapshots().createBranch("audit").createBranch("side").commit();
-        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
-        OverwriteFiles update = update(stock.loadTable(name)).toBranch("side");
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
-        publishAnAppendToSide();
-
-        assertThatCode(update::commit).doesNotThrowAnyException();
-    }
-
     private void publishAnAppendToSide() {
         observed.newAppend().toBranch("audit").commit();
         observed.manageSnapshots().fastForwardBranch("side", "audit").commit();
     }
 
     @Test
+    @ExpectedToFail("Its request is that of a statement which read the table before the delete")
     void aStockClientCopiesTheRowsThatAnEarlierDeleteHasLeft() {
         delete(1);
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
@@ -148,17 +134,35 @@ class CopiedRowsTest extends OnACluster {
     }
 
     @Test
-    @ExpectedToFail("Its request and its files' times are those of a statement which read the table after the delete")
     void aStockClientBringsNoRowBackThatIsDeletedBeforeItHasWrittenAFile() {
         Table read = stock.loadTable(name);
         delete(1);
         copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
 
-        assertThatThrownBy(update(read)::commit).hasMessageContaining("found new delete");
+        assertIsRefused(update(read));
+    }
+
+    /** With the only file gone, the library drops that delete by itself, which shows nothing. */
+    @Test
+    void norOneWhoseDeleteTheLibraryDropsAsObsolete() {
+        OverwriteFiles update = update(stock.loadTable(name));
+        delete(1);
+        observed.newAppend().commit();
+
+        assertIsRefused(update);
     }
 
     @Test
-    @ExpectedToFail("Its request is that of a statement which copied the file's rows")
+    void aStockClientCopiesAFileTogetherWithOneThatIsAsNewAsTheDelete() {
+        DataFile upserted = Lake.describe(observed).withMetrics(ids(1, 1)).build();
+        deletion(observed, 1).addRows(upserted).commit();
+
+        update(stock.loadTable(name)).deleteFile(upserted).commit();
+
+        Lake.assertHolds(observed, copy);
+    }
+
+    @Test
     void aStockOverwriteWithFreshRowsLandsBesideADelete() {
         OverwriteFiles reload = stock.loadTable(name)
                 .newOverwrite()
@@ -173,11 +177,11 @@ class CopiedRowsTest extends OnACluster {
 
     @Test
     void aRetriedStockTransactionRewritesAFileWhoseDeletesItSaw() {
-        delete(1);
-        copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
+        DataFile upserted = Lake.describe(observed).withMetrics(ids(1, 1)).build();
+        deletion(observed, 1).addRows(upserted).commit();
         Transaction transaction = stock.loadTable(name).newTransaction();
         transaction.newAppend().commit();
-        update(transaction.table()).commit();
+        update(transaction.table()).deleteFile(upserted).commit();
         observed.newAppend().commit();
 
         transaction.commitTransaction();
@@ -208,15 +212,18 @@ class CopiedRowsTest extends OnACluster {
     private void assertCopyIsRefusedAfter(String branch, Runnable delete) {
         copy = Lake.describe(observed).withMetrics(ids(1, 3)).build();
         OverwriteFiles update = update(stock.loadTable(name)).toBranch(branch);
-        // Storage dates files by a coarse clock.
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20));
         delete.run();
 
-        assertThatThrownBy(update::commit).hasMessageContaining("found new delete");
+        assertIsRefused(update);
 
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
-        update(stock.loadTable(name)).toBranch(branch).commit();
+        Table ours = client().loadTable(name);
+        update(ours).validateFromSnapshot(ours.snapshot(branch).snapshotId()).toBranch(branch).commit();
         assertThat(Lake.live(stock.loadTable(name), branch)).containsExactly(copy.location());
+    }
+
+    private static void assertIsRefused(OverwriteFiles update) {
+        assertThatThrownBy(update::commit).hasMessageContainingAll("may bring their rows back", "write.update.mode");
     }
 
     private Runnable prepare(Route route) {

@@ -3,7 +3,6 @@ package io.waybill.harness.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.waybill.client.WaybillTable;
 import io.waybill.harness.differential.ParquetRows.Row;
 import io.waybill.harness.differential.ParquetRows.Stored;
 import io.waybill.harness.differential.Writer.Client;
@@ -256,10 +255,6 @@ class RealRowsTest extends OnADirectory {
                     .validateNoConflictingData()
                     .validateNoConflictingDeletes()
                     .deleteFile(taskOf(target).file());
-            if (!(table instanceof WaybillTable)) {
-                // With a filter, a stock client has the known issue that CopiedRowsTest shows.
-                update.conflictDetectionFilter(Expressions.alwaysTrue());
-            }
             files.write(
                             table.spec(),
                             rowsOf(List.of(target.file()))

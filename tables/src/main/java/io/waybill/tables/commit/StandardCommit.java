@@ -233,8 +233,7 @@ public final class StandardCommit implements Change {
 
     private void requireInformedCopy(SentSnapshot snapshot, Draft draft) {
         if (sender.overlooksDeletes() && !draft.isNew()) {
-            String branch = branches.getOrDefault(snapshot.sent().id(), SnapshotRef.MAIN_BRANCH);
-            snapshot.requireInformedCopy(sender, draft, branch, parentInRequest(snapshot));
+            snapshot.requireInformedCopy(sender, draft, parentInRequest(snapshot));
         }
     }
 

@@ -596,7 +596,6 @@ public final class Draft {
         VersionInvariants.checkRefs(refs, expired);
         rows.put(Head.key(tableId), head.row());
         FormerHeads.note(this, baseRefs, touchedRefs);
-        touchedRefs.forEach(name -> Arrivals.note(this, name, baseRefs.get(name)));
         refs.compact();
         TableState table = new TableState(
                 tableId,

@@ -69,6 +69,12 @@ public final class HistoryList {
         return size;
     }
 
+    /** Null unless it is in the open tail. */
+    @Nullable
+    Entry lastAtHand() {
+        return tail.isEmpty() ? null : tail.getLast();
+    }
+
     /** Oldest first, decompressing as it goes. */
     public Stream<Entry> stream() {
         return Stream.concat(allChunks().stream().flatMap(chunk -> chunk.entries().stream()), tail.stream());

@@ -22,9 +22,13 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
         return library.startsWith(JAVA);
     }
 
-    /** See {@link io.waybill.tables.commit.validation.UnseenDeletes}. Waybill's client finds those itself. */
+    /** See {@link io.waybill.tables.commit.validation.UnseenDeletes}. Waybill's Java client, which names no library, finds those itself. */
     public boolean overlooksDeletes() {
-        return library.startsWith(JAVA) || skipsEqualityDeletes();
+        return !library.isEmpty();
+    }
+
+    public boolean isJava() {
+        return library.startsWith(JAVA);
     }
 
     /** Spark's {@code publish_changes} takes a job's staged snapshot for its only one if it is shown no other. */

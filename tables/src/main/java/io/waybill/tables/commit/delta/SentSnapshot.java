@@ -342,7 +342,7 @@ public final class SentSnapshot {
     }
 
     /** See {@link UnseenDeletes}. A transaction that has deleted files already must land, or it would break its table. */
-    public void requireInformedCopy(Sender sender, Draft draft, String branch, @Nullable SentSnapshot parentInRequest) {
+    public void requireInformedCopy(Sender sender, Draft draft, @Nullable SentSnapshot parentInRequest) {
         if (sent.keyId() != null || isGone() || expiry.hasStruck(draft.lineage())) {
             return;
         }
@@ -352,11 +352,11 @@ public final class SentSnapshot {
             if (sender.skipsEqualityDeletes()) {
                 unseen.requireNoneByEquality();
             } else {
-                if (parentInRequest != null && GuessedManifests.isRetry(sent)) {
+                if (sender.isJava() && parentInRequest != null && GuessedManifests.isRetry(sent)) {
                     unseen.requireNoneSince(
                             firstTry(draft.lineage()).map(FirstTry::baseNumber).orElse(0L));
                 }
-                unseen.requireNoneAfterItsFiles(draft, branch);
+                unseen.requireEqualityDeletesSeen(sender.isJava());
             }
             sawDeletes = delta;
         }

@@ -6,34 +6,28 @@ import static java.util.Objects.requireNonNullElse;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.commit.delta.Delta;
 import io.waybill.tables.commit.fileguard.FileGuard;
+import io.waybill.tables.files.Parallel;
 import io.waybill.tables.manifest.DecodedFile;
 import io.waybill.tables.manifest.FileEntry;
 import io.waybill.tables.manifest.Manifest;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.memory.Reservation;
-import io.waybill.tables.state.Arrivals;
 import io.waybill.tables.state.Definition;
-import io.waybill.tables.state.Draft;
-import io.waybill.tables.state.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 
 /**
  * A copy of a file's rows is too new for the file's deletes to reach, so it brings back the rows of any delete that its
- * writer did not see. Iceberg's Java library overlooks some, and its request does not say which snapshot it read. This
- * judges such a snapshot by what else there is to go by.
+ * writer did not see. Libraries look only for the equality deletes that their statement's filter matches, and a request does
+ * not say which snapshot was read. So such a snapshot lands only if it shows by itself that its writer knew of them.
  */
 public final class UnseenDeletes {
-    /** Each takes a request to storage. An engine lists its first tasks' files first. */
-    private static final int MAX_DATED_FILES = 64;
-
     private final Delta delta;
     private final List<Manifest> base;
     private final Definition table;
@@ -72,35 +66,36 @@ public final class UnseenDeletes {
     }
 
     /**
-     * An overwrite looks only for equality deletes of the rows that its filter matches. It cannot have seen one that was
-     * committed after any of its own files was written. Both times are storage's, so no two clocks need agree.
+     * For a writer that applies the equality deletes which it sees. A compaction has no filter, and so misses none.
+     *
+     * @param isJavas whether Iceberg's Java library built it, so that it is known which delete files it drops unasked
      */
-    public void requireNoneAfterItsFiles(Draft draft, String branch) {
+    public void requireEqualityDeletesSeen(boolean isJavas) {
         if (delta.snapshot().is(DataOperations.REPLACE)) {
             return;
         }
-        // Its writer knew of each file that it removes, and so of all that came before.
+        // Its writer knew of each file that it chose to remove, and so of all that came before.
+        long dropsBelow = isJavas ? oldestByJavasCount() : Long.MAX_VALUE;
         long seen = delta.removed().stream()
-                .filter(FileEntry::isData)
+                .filter(file -> file.isData() || (file.deletesByEquality() && file.effectiveSequenceNumber() >= dropsBelow))
                 .mapToLong(file -> requireNonNullElse(file.fileSequenceNumber(), file.effectiveSequenceNumber()))
                 .max()
                 .orElseThrow();
-        // Manifests that only their own library decodes prove nothing.
-        for (FileEntry deletes : Refusal.orNone(
-                () -> newestOf(FileEntry::deletesByEquality, seen + 1).stream().toList())) {
-            SnapshotInfo deleter = draft.lineage().snapshot(deletes.snapshotId());
-            // A delete may land long after its own files were written.
-            Stream<String> witnesses = deleter == null
-                    ? Stream.of(deletes.path())
-                    : Stream.concat(Stream.of(deleter.manifestList()), Arrivals.filesOf(deleter.id(), branch, draft));
-            long deletedAt = timesOf(witnesses).max(Long::compare).orElse(Long.MIN_VALUE);
-            if (timesOf(delta.added().stream().limit(MAX_DATED_FILES).map(FileEntry::path))
-                    .anyMatch(copiedAt -> copiedAt < deletedAt)) {
-                throw Refusal.failedValidation(
-                        "Cannot commit, found new delete for replaced data files: %s is newer than the files that replace them. Write the rows again"
-                                .formatted(deletes.path()));
-            }
-        }
+        newestOf(FileEntry::deletesByEquality, seen + 1).ifPresent(deletes -> {
+            throw Refusal.failedValidation(
+                    "Snapshot %d replaces files that the equality deletes in %s reach, and may bring their rows back."
+                                    .formatted(delta.snapshot().id(), deletes.path())
+                            + " Run it again with write.delete.mode, write.update.mode and write.merge.mode at"
+                            + " merge-on-read, or compact the table first, or use Waybill's client");
+        });
+    }
+
+    /** The library drops older delete files by itself. Any other goes by name, or by the filter of an overwrite that copies nothing. */
+    private long oldestByJavasCount() {
+        return delta.list().stream()
+                .filter(it -> it.isData() && it.hasLiveFiles())
+                .mapToLong(Manifest::minSequenceNumber)
+                .reduce(delta.snapshot().sequenceNumber() - 1, Math::min);
     }
 
     /** For a writer that cannot apply equality deletes. */
@@ -122,20 +117,23 @@ public final class UnseenDeletes {
 
     /** Among the base's delete files from a sequence number on that pass a test and may reach a removed file. */
     private Optional<FileEntry> newestOf(Predicate<FileEntry> test, long oldest) {
-        List<Manifest> suspects = base.stream()
+        List<Manifest> newer = base.stream()
                 .filter(it -> !it.isData() && it.hasLiveFiles() && it.sequenceNumber() >= oldest)
                 .toList();
-        if (suspects.isEmpty()) {
-            return Optional.empty();
-        }
         Predicate<FileEntry> wanted = test.and(file -> file.isLive() && file.effectiveSequenceNumber() >= oldest);
         return Doubt.unlessRead(() -> {
-            DeleteTargets removed = new DeleteTargets(table.metadata(), removedFiles());
-            return manifests
-                    .warehouse()
-                    .parallel()
-                    .map(suspects, it -> Reservation.apart(() -> newestIn(it, wanted, removed)))
+            Parallel parallel = manifests.warehouse().parallel();
+            List<Manifest> suspects = parallel
+                    .map(newer, it -> Reservation.apart(() -> manifests.select(it, wanted::test).contains(true))
+                            ? List.of(it) : List.<Manifest>of())
                     .stream()
+                    .flatMap(List::stream)
+                    .toList();
+            if (suspects.isEmpty()) {
+                return Optional.empty();
+            }
+            DeleteTargets removed = new DeleteTargets(table.metadata(), removedFiles());
+            return parallel.map(suspects, it -> Reservation.apart(() -> newestIn(it, wanted, removed))).stream()
                     .flatMap(Optional::stream)
                     .max(comparingLong(FileEntry::effectiveSequenceNumber));
         });
@@ -143,8 +141,11 @@ public final class UnseenDeletes {
 
     private Optional<FileEntry> newestIn(Manifest manifest, Predicate<FileEntry> wanted, DeleteTargets removed) {
         List<FileEntry> reaching = new ArrayList<>();
+        int spec = manifest.partitionSpecId();
         DecodedFile.forEach(table, manifest, manifests.open(manifest), wanted, (entry, file) -> {
-            if (removed.areReachedBy((DeleteFile) file)) {
+            if (FileFilter.isComparable(table.metadata().spec(spec))
+                    ? removed.areReachedBy((DeleteFile) file)
+                    : delta.removed().stream().anyMatch(it -> it.isData() && it.manifest().partitionSpecId() == spec)) {
                 reaching.add(entry);
             }
         });
@@ -166,14 +167,5 @@ public final class UnseenDeletes {
                             files.add(file);
                         }));
         return files;
-    }
-
-    private Stream<Long> timesOf(Stream<String> files) {
-        return manifests.warehouse().parallel().map(files.toList(), this::writtenAt).stream()
-                .flatMap(Optional::stream);
-    }
-
-    private Optional<Long> writtenAt(String location) {
-        return Doubt.unlessRead(() -> manifests.warehouse().writtenAt(location));
     }
 }

@@ -1,0 +1,68 @@
+package io.waybill.tables.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Bytes;
+import java.util.Set;
+import org.apache.iceberg.SnapshotRef;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+
+/**
+ * Makes merge-on-read the default of a table that gets upserts. A copy-on-write statement would copy rows out of the reach
+ * of a sink's equality deletes, and so is {@linkplain io.waybill.tables.commit.validation.UnseenDeletes refused} there.
+ */
+public final class WriteModes {
+    public static final ShownProperties MERGE_ON_READ = ShownProperties.NONE
+            .with(TableProperties.DELETE_MODE, "merge-on-read")
+            .with(TableProperties.UPDATE_MODE, "merge-on-read")
+            .with(TableProperties.MERGE_MODE, "merge-on-read");
+
+    private static final byte[] TOTAL = ("\"" + SnapshotSummary.TOTAL_EQ_DELETES_PROP + "\":\"").getBytes(UTF_8);
+
+    /** For heads that would have to be decompressed. Versions that leave a branch alone share its object. */
+    private final Cache<SnapshotRef, Boolean> olderHeads =
+            CacheBuilder.newBuilder().weakKeys().build();
+
+    /** Runs at every load, so it reads no row and parses nothing. */
+    public ShownProperties of(TableState table) {
+        TableMetadata metadata = table.definition().metadata();
+        return metadata.formatVersion() >= 2
+                        && (!metadata.schema().identifierFieldIds().isEmpty()
+                                || metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
+                                || hasEqualityDeletes(table))
+                ? MERGE_ON_READ
+                : ShownProperties.NONE;
+    }
+
+    private boolean hasEqualityDeletes(TableState table) {
+        SnapshotRef main = table.refs().get(SnapshotRef.MAIN_BRANCH);
+        if (main == null) {
+            return false;
+        }
+        HistoryList snapshots = table.list(ListKind.SNAPSHOTS);
+        Entry last = snapshots.lastAtHand();
+        if (last != null && last.snapshotId() == main.snapshotId()) {
+            return countsEqualityDeletes(last);
+        }
+        Boolean known = olderHeads.getIfPresent(main);
+        if (known == null) {
+            try {
+                known = snapshots.named(Set.of(main.snapshotId())).stream().anyMatch(WriteModes::countsEqualityDeletes);
+            } catch (Superseded _) {
+                return false; // The head has expired since, so no statement that starts from it can land.
+            }
+            olderHeads.put(main, known);
+        }
+        return known;
+    }
+
+    /** The catalog wrote the JSON, without spaces. A wrong total costs a statement a refusal, and no row. */
+    private static boolean countsEqualityDeletes(Entry snapshot) {
+        int at = Bytes.indexOf(snapshot.json(), TOTAL);
+        return at >= 0 && snapshot.json()[at + TOTAL.length] != '0';
+    }
+}
