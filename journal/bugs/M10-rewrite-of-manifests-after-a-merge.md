@@ -11,3 +11,5 @@
 - **No fix is possible for a stock client,** short of never merging. It fails before it sends anything, and its plan looks like any load. Whenever a merge removes a manifest,
   a job that loaded a moment earlier has planned on it, so no waiting time helps. Without merges a hot table's list grows with each append.
   `StalePlansTest.aRewriteOfManifestsLandsBesideAStreamOfAppends` stays expected to fail. `commit.manifest-merge.enabled=false` during the job avoids it.
+- **Looked at again for 0.6.0,** by reading. `BaseRewriteManifests.validateDeletedManifests` wants each planned path in the newest list, and throws without a retry. Keeping a merged manifest in the list as an empty one would pass that,
+  but the rewrite would then add its files a second time. Merging at 99 manifests in place of 32 would make the failure rarer on a slow table, and change nothing on a hot one. Neither was built.

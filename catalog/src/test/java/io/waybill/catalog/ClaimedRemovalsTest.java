@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.waybill.catalog.ForeignWriter.Habit;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileMetadata;
@@ -13,6 +15,7 @@ import org.apache.iceberg.RowDelta;
 import org.apache.iceberg.exceptions.ValidationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -79,21 +82,56 @@ class ClaimedRemovalsTest extends OnOneTable {
     }
 
     /** Until April 2025 PyIceberg gave every overwrite its parent's total as the number of files that it removes. */
-    @Test
-    @ExpectedToFail("A stale plan for all of a table's files sends the same")
-    void anOverwriteThatCountsAllOfItsParentsFilesAsRemovedLands() {
+    @ParameterizedTest
+    @CsvSource({"0.8.1, 200", "0.9.0, 200", "0.9.1, 409", "0.10.0, 409"})
+    void anOverwriteThatCountsAllOfItsParentsFilesAsRemovedLandsFromAnOlderRelease(String release, int status) {
         DataFile old = Lake.file(table);
-        land(Prepared.append(table, old, Lake.file(table)));
-        ObjectNode request = Prepared.of(
-                        table,
-                        it -> it.newOverwrite()
-                                .deleteFile(old)
-                                .addFile(Lake.file(table))
-                                .commit())
-                .request();
+        DataFile neighbour = Lake.file(table);
+        DataFile copy = Lake.file(table);
+        land(Prepared.append(table, old, neighbour));
+        ObjectNode request = python.request(Prepared.of(
+                table, it -> it.newOverwrite().deleteFile(old).addFile(copy).commit()));
         snapshotIn(request).withObject("summary").put("deleted-data-files", "2");
 
-        assertThat(call(Operation.COMMIT_TABLE, request).status()).isEqualTo(200);
+        assertThat(commitAs(release, request).status()).isEqualTo(status);
+        Lake.assertHolds(table, neighbour, status == 200 ? copy : old);
+    }
+
+    @Test
+    void itMustStillRemoveOne() {
+        DataFile rivals = Lake.file(table);
+        land(Prepared.append(table, rivals));
+        ObjectNode request = Prepared.append(table, Lake.file(table)).request();
+        snapshotIn(request).withObject("summary").put("operation", "overwrite").put("deleted-data-files", "1");
+
+        assertThat(commitAs("0.9.0", request).status()).isEqualTo(409);
+        Lake.assertHolds(table, rivals);
+    }
+
+    /** Two threads share a table object. One chose two files, and the other has replaced one of them since. */
+    @Test
+    @ExpectedToFail("A sound overwrite of the one file sends the same")
+    void anOlderReleasesPlanThatIsStaleInPartIsAConflict() {
+        DataFile old = Lake.file(table);
+        land(Prepared.append(table, old, Lake.file(table)));
+        ObjectNode request = python.request(Prepared.of(table, it -> it.newOverwrite()
+                .deleteFile(old)
+                .addFile(Lake.file(table))
+                .addFile(Lake.file(table))
+                .commit()));
+        snapshotIn(request).withObject("summary").put("deleted-data-files", "2");
+
+        assertThat(commitAs("0.9.0", request).status()).isEqualTo(409);
+    }
+
+    private Reply commitAs(String release, ObjectNode request) {
+        return catalog.owner.handle(new Request(
+                Operation.COMMIT_TABLE,
+                TestCatalog.NAMESPACE,
+                NAME.name(),
+                Map.of("library", "PyIceberg/" + release),
+                request.toString().getBytes(StandardCharsets.UTF_8),
+                catalog.caller("python", null, null)));
     }
 
     private DataFile scanned(DataFile file) {

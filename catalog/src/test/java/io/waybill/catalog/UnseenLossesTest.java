@@ -14,6 +14,7 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.SnapshotRef;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Types;
 import org.junit.jupiter.api.Test;
 
 /** Requests that cost a table rows or files, in ways that the catalog's checks miss. */
@@ -35,6 +36,29 @@ class UnseenLossesTest extends OnOneTable {
         assertThat(table.newIncrementalAppendScan().fromSnapshotExclusive(base).planFiles())
                 .extracting(task -> task.file().location())
                 .containsOnlyOnce(rows.location());
+    }
+
+    /** Its partition values have a wider type than their column. */
+    @Test
+    void oneInAManifestThatCannotBeCopiedIsRefused() {
+        table.updateProperties().set("commit.manifest.min-count-to-merge", "2").commit();
+        table.updateSchema().addColumn("zone", Types.IntegerType.get()).commit();
+        table.updateSpec().addField("zone").commit();
+        DataFile kept = Lake.describe(table).withPartitionPath("zone=1").build();
+        land(Prepared.append(table, kept));
+        Prepared merging = Prepared.of(table, draft -> draft.newAppend()
+                .appendFile(Lake.describe(table).withPartitionPath("zone=1").build())
+                .commit());
+        AvroEdits.edit(
+                catalog.io,
+                merging.snapshot().dataManifests(catalog.io).getFirst().path(),
+                schema -> schema.replace("\"zone\",\"type\":[\"null\",\"int\"]", "\"zone\",\"type\":[\"null\",\"long\"]"),
+                entries -> entries.forEach(entry ->
+                        ((GenericRecord) ((GenericRecord) entry.get("data_file")).get("partition")).put("zone", 1L)));
+        markAsAdded(merging, table.currentSnapshot().snapshotId());
+
+        assertThat(TestCatalog.text(commit(merging))).contains("400", "marked as existing");
+        Lake.assertHolds(table, old, kept);
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
     private static final String JAVA = "Apache Iceberg";
     private static final Pattern BEFORE_1_10 = Pattern.compile(JAVA + " (0\\.|1\\.\\d\\.|unspecified).*");
+    private static final Pattern PYICEBERG_BEFORE_0_9_1 = Pattern.compile("PyIceberg/0\\.([0-8]\\.\\d+|9\\.0)(\\D.*)?");
 
     /** Iceberg's Java library sends keys from 1.11 on. Before that it cleans up after a create's 503, even a proxy's. */
     public boolean deletesCreate() {
@@ -39,6 +40,11 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
     /** PyIceberg cannot apply them, and notices only those that its statement's filter matches. */
     public boolean skipsEqualityDeletes() {
         return library.startsWith("PyIceberg");
+    }
+
+    /** Before 0.9.1, PyIceberg counts all of the parent's files as removed by an overwrite. That shows only that it means to remove one. */
+    public boolean overcountsRemovals() {
+        return skipsEqualityDeletes() && PYICEBERG_BEFORE_0_9_1.matcher(library).matches();
     }
 
     /** From 1.10 on, its expiry looks for live files if the history has a gap. Before that a gap misleads it. */

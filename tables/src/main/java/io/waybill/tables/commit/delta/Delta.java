@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import io.waybill.tables.Refusal;
+import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.delta.SentFiles.Contents;
 import io.waybill.tables.commit.validation.NeededDeletes;
 import io.waybill.tables.files.FileCheck;
@@ -60,6 +61,7 @@ public record Delta(
      * Reads a snapshot's new manifests, and refuses it if it loses a file unannounced.
      *
      * @param isFirst whether it begins its table's history, so that it can bring no deleted file back
+     * @param overcounts see {@link Sender#overcountsRemovals}
      * @param table null if the request creates it
      */
     static Delta inspect(
@@ -67,6 +69,7 @@ public record Delta(
             List<Manifest> sentList,
             List<Manifest> parentList,
             boolean isFirst,
+            boolean overcounts,
             @Nullable Definition table,
             SentFiles sent,
             Manifests manifests) {
@@ -114,7 +117,7 @@ public record Delta(
         requireConsistent(snapshot, list, added, removed);
         // One that begins a history may count the files of another.
         if (!isFirst && snapshot.parentId() != null) {
-            requireRemovalsMade(snapshot, entries, added, removed);
+            requireRemovalsMade(snapshot, overcounts, entries, added, removed);
         }
         requireNoneBorrowed(snapshot, created);
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
@@ -177,7 +180,7 @@ public record Delta(
      * file's rows may live on in a rival's copy, where they would escape a delete, or be doubled by this writer's copy.
      */
     private static void requireRemovalsMade(
-            SnapshotInfo snapshot, List<FileEntry> written, List<FileEntry> added, List<FileEntry> removed) {
+            SnapshotInfo snapshot, boolean overcounts, List<FileEntry> written, List<FileEntry> added, List<FileEntry> removed) {
         long announced = requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L);
         if (announced == 0) {
             return;
@@ -187,7 +190,7 @@ public record Delta(
         long made = Stream.concat(removed.stream(), replacedByThemselves.stream())
                 .filter(FileEntry::isData)
                 .count();
-        if (made < announced) {
+        if (made < (overcounts && snapshot.is(DataOperations.OVERWRITE) ? 1 : announced)) {
             throw Refusal.conflict(
                     "Snapshot %d says that it removes %d data files, but removes %d: it was planned on an older table"
                             .formatted(snapshot.id(), announced, made));
@@ -201,15 +204,31 @@ public record Delta(
      */
     public List<Contents> mislabelled() {
         Set<String> gone = identities(removed);
-        Set<String> gained = identities(added);
-        Predicate<FileEntry> claimsAChange = file -> file.isLive()
-                ? file.wasAddedBy(file.snapshotId()) && !gained.contains(file.identity())
-                : gone.contains(file.identity());
+        Predicate<FileEntry> claimsAChange = keptAsAdded().or(file -> !file.isLive() && gone.contains(file.identity()));
         return created.stream()
                 .filter(own -> own.manifest().snapshotId() == snapshot.id())
                 .filter(own -> own.entries().stream()
                         .anyMatch(file -> file.snapshotId() != snapshot.id() && claimsAChange.test(file)))
                 .toList();
+    }
+
+    /** For a manifest that lands as its writer made it, since it cannot be copied. */
+    public void requireNoKeptFileAdded(Contents own) {
+        if (own.manifest().snapshotId() == snapshot.id()
+                && own.entries().stream().anyMatch(file -> file.snapshotId() != snapshot.id())) {
+            own.entries().stream().filter(keptAsAdded()).findFirst().ifPresent(file -> {
+                throw Refusal.badRequest(
+                        "%s marks %s as added, so an incremental read would find it twice. It must be marked as existing"
+                                .formatted(own.manifest().path(), file.path()));
+            });
+        }
+    }
+
+    private Predicate<FileEntry> keptAsAdded() {
+        Set<String> gained = identities(added);
+        return file -> file.snapshotId() != snapshot.id()
+                && file.wasAddedBy(file.snapshotId())
+                && !gained.contains(file.identity());
     }
 
     /** Whether it is exact, or would be if its removals were not {@linkplain #mislabelled mislabelled}. */

@@ -158,6 +158,7 @@ public final class ManifestRebaser {
                     delta.mislabelled().stream().map(Contents::manifest).toList());
             for (Contents it : own) {
                 if (!mislabelled.contains(it.manifest().path()) || !relabel(it)) {
+                    delta.requireNoKeptFileAdded(it);
                     adopt(it);
                 }
             }
