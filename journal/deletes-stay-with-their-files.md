@@ -20,6 +20,9 @@ and a manifest that may overstate its least number is one that must be read.
 | Read the delete files | Exact, but a commit would read data, and nodes have no Parquet reader |
 | Take any new deletes in the partition as a replacement | A sink's new deletes would then excuse the loss of its old ones. So only a `replace` gets that credit, and only for a file that its writer could see was still in force |
 
+A file can also lose its deletes while they stay: a `replace` removes it and adds it again under a later number. Keeping a delete file cannot mend that, so it is refused.
+An overwrite may still do so, since it may mean to bring the rows back.
+
 ## Cost
 
 | The snapshot removes | It reads |

@@ -113,6 +113,17 @@ class KeptDeletesTest {
         assertThat(liveDeleteFiles()).isOne();
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aFileThatARewriteAddsAgainMustKeepItsNumberAndItsDeletes(Kind kind) {
+        DeleteFile deletes = fill(kind);
+
+        assertThatThrownBy(rewrite().deleteFile(file).addFile(file)::commit).hasMessageContainingAll("422", "Keep its number");
+        rewrite().dataSequenceNumber(1).deleteFile(file).addFile(file).commit();
+
+        assertThat(deletesOf(file)).containsExactly(deletes.location());
+    }
+
     @Test
     void equalityDeletesGoIfTheirBoundsMissEveryFile() {
         table = catalog.create("t", Map.of());

@@ -122,6 +122,9 @@ public record Delta(
         requireNoneBorrowed(snapshot, created);
         DeletionVectors.requireOneForEachFile(added, entries, () -> carried, manifests);
         DeletionVectors.requireNoneShrinks(added, removed);
+        if (snapshot.is(DataOperations.REPLACE)) {
+            requireNoneOutgrowsItsDeletes(snapshot, added, removed, parentList, manifests);
+        }
         NeededDeletes needed = NeededDeletes.of(
                 new NeededDeletes.Result(list, created, added, removed, snapshot.is(DataOperations.REPLACE)),
                 table,
@@ -172,6 +175,30 @@ public record Delta(
             throw Refusal.cannotTell(
                     "Snapshot %d marks %s as added, which its parent has: it must be marked as existing"
                             .formatted(snapshot.id(), anew.getFirst().path()));
+        }
+    }
+
+    /** A rewrite may remove a file and add it again, as with new statistics. No kept delete file would reach it under a later number. */
+    private static void requireNoneOutgrowsItsDeletes(
+            SnapshotInfo snapshot, List<FileEntry> added, List<FileEntry> removed, List<Manifest> parentList, Manifests manifests) {
+        Map<String, Long> numbers = new HashMap<>();
+        filter(added, FileEntry::isData).forEach(file -> numbers.put(file.path(), file.effectiveSequenceNumber()));
+        List<FileEntry> raised =
+                filter(removed, file -> numbers.getOrDefault(file.path(), 0L) > file.effectiveSequenceNumber());
+        if (raised.isEmpty()) {
+            return;
+        }
+        Set<String> paths = identities(raised);
+        long oldest = raised.stream().mapToLong(FileEntry::effectiveSequenceNumber).min().orElseThrow();
+        Predicate<FileEntry> mayReach = deletes -> deletes.isLive()
+                && deletes.effectiveSequenceNumber() >= oldest
+                && (deletes.referencedFile() == null || paths.contains(deletes.referencedFile()));
+        if (parentList.stream()
+                .filter(it -> !it.isData() && it.hasLiveFiles() && it.sequenceNumber() >= oldest)
+                .anyMatch(it -> manifests.select(it, mayReach::test).contains(true))) {
+            throw Refusal.cannotTell(
+                    "Snapshot %d adds %s again under a later sequence number, which its deletes may not reach. Keep its number"
+                            .formatted(snapshot.id(), raised.getFirst().path()));
         }
     }
 

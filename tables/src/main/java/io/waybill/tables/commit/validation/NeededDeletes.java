@@ -64,7 +64,9 @@ public record NeededDeletes(List<FileEntry> files, List<Manifest> corrected) {
         private final @Nullable Definition table;
         private final Manifests manifests;
         private final Map<String, AvroFile> own = new HashMap<>();
-        private final Set<String> added;
+
+        /** Without files that it removes and adds again. */
+        private final Set<String> output;
 
         /** Data files that no position delete concerns any more: they are gone, or a vector holds all their positions. */
         private final Set<String> settled = new HashSet<>();
@@ -76,11 +78,11 @@ public record NeededDeletes(List<FileEntry> files, List<Manifest> corrected) {
             this.result = result;
             this.table = table;
             this.manifests = manifests;
-            this.added = Delta.identities(result.added);
+            this.output = Delta.identities(Delta.except(result.added, Delta.identities(result.removed)));
             List<FileEntry> input = Delta.filter(result.removed, FileEntry::isData);
             this.newestInput = newestOf(input);
             result.created.forEach(it -> own.put(it.manifest().path(), it.file()));
-            Delta.except(input, added).forEach(file -> settled.add(file.path()));
+            Delta.except(input, Delta.identities(result.added)).forEach(file -> settled.add(file.path()));
             result.added.stream()
                     .map(FileEntry::vectorTarget)
                     .filter(Objects::nonNull)
@@ -157,7 +159,7 @@ public record NeededDeletes(List<FileEntry> files, List<Manifest> corrected) {
                     open(data),
                     entry -> entry.isLive() && entry.effectiveSequenceNumber() <= newest,
                     (entry, file) -> {
-                        boolean isOutput = added.contains(entry.identity());
+                        boolean isOutput = output.contains(entry.identity());
                         index.reaching(file, Math.max(entry.effectiveSequenceNumber(), isOutput ? newestInput : 0))
                                 .filter(it -> isByEquality(it) || !settled.contains(entry.path()))
                                 // Positions that were written before a file cannot be its own.
