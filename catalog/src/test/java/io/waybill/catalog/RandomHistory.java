@@ -64,10 +64,12 @@ final class RandomHistory {
                 case 2 -> catalog.append("t");
                 case 3 -> {
                     neverAgain.add(live.getFirst());
-                    table.newOverwrite()
+                    // As Waybill's client sends it, since a stock one may not copy rows that equality deletes reach.
+                    Prepared update = Prepared.of(table, it -> it.newOverwrite()
                             .deleteFile(live.getFirst())
                             .addFile(newFile())
-                            .commit();
+                            .commit());
+                    TestCatalog.metadata(catalog.send(Operation.COMMIT_TABLE, "t", update.request().toString()));
                 }
                 case 4 -> {
                     deleted.add(live.getFirst());
