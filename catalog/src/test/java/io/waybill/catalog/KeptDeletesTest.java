@@ -158,7 +158,7 @@ class KeptDeletesTest {
 
     @Test
     void deletesStayInASpecWhoseColumnIsGone() {
-        DeleteFile deletes = fill(Kind.EQUALITY);
+        DeleteFile deletes = fill(Kind.POSITIONS_OF_A_PARTITION);
         table.updateSpec().removeField("part").commit();
         table.updateSchema().deleteColumn("part").commit();
         DeleteFile listed = table.snapshot(table.currentSnapshot().snapshotId())

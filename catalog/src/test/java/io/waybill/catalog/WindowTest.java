@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.tables.state.ShownProperties;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -661,8 +662,13 @@ class WindowTest extends OnOneTable {
         TableMetadata shown = TestCatalog.metadata(reply);
         JsonNode cold = TestCatalog.json(catalog.get(catalog.newNode(), Operation.LOAD_TABLE, NAME.name(), Map.of()));
         assertThat(cold).isEqualTo(TestCatalog.json(reply));
-        assertThat(TableMetadataParser.toJson(TableMetadataParser.read(catalog.io, shown.metadataFileLocation())))
-                .isEqualTo(TableMetadataParser.toJson(shown));
+        JsonNode filed = TestCatalog.json(TableMetadataParser.toJson(shown));
+        if (shown.properties().containsKey(ShownProperties.MARKER)) {
+            filed.withObjectProperty("properties")
+                    .remove(List.of(ShownProperties.MARKER, "write.delete.mode", "write.update.mode", "write.merge.mode"));
+        }
+        assertThat(TestCatalog.json(TableMetadataParser.toJson(TableMetadataParser.read(catalog.io, shown.metadataFileLocation()))))
+                .isEqualTo(filed);
         return shown;
     }
 
