@@ -114,11 +114,13 @@ class ClaimedRemovalsTest extends OnOneTable {
     void anOlderReleasesPlanThatIsStaleInPartIsAConflict() {
         DataFile old = Lake.file(table);
         land(Prepared.append(table, old, Lake.file(table)));
-        ObjectNode request = python.request(Prepared.of(table, it -> it.newOverwrite()
-                .deleteFile(old)
-                .addFile(Lake.file(table))
-                .addFile(Lake.file(table))
-                .commit()));
+        ObjectNode request = python.request(Prepared.of(
+                table,
+                it -> it.newOverwrite()
+                        .deleteFile(old)
+                        .addFile(Lake.file(table))
+                        .addFile(Lake.file(table))
+                        .commit()));
         snapshotIn(request).withObject("summary").put("deleted-data-files", "2");
 
         assertThat(commitAs("0.9.0", request).status()).isEqualTo(409);

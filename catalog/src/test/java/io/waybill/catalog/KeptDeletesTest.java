@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No snapshot takes deletes away from a data file that it keeps, or keeps a file that it says it removes. */
 class KeptDeletesTest {
-    private enum Kind {
+    enum Kind {
         EQUALITY,
         GLOBAL_EQUALITY,
         POSITIONS_OF_A_PARTITION,
@@ -118,7 +118,8 @@ class KeptDeletesTest {
     void aFileThatARewriteAddsAgainMustKeepItsNumberAndItsDeletes(Kind kind) {
         DeleteFile deletes = fill(kind);
 
-        assertThatThrownBy(rewrite().deleteFile(file).addFile(file)::commit).hasMessageContainingAll("422", "Keep its number");
+        assertThatThrownBy(rewrite().deleteFile(file).addFile(file)::commit)
+                .hasMessageContainingAll("422", "Keep its number");
         rewrite().dataSequenceNumber(1).deleteFile(file).addFile(file).commit();
 
         assertThat(deletesOf(file)).containsExactly(deletes.location());

@@ -65,11 +65,14 @@ final class RandomHistory {
                 case 3 -> {
                     neverAgain.add(live.getFirst());
                     // As Waybill's client sends it, since a stock one may not copy rows that equality deletes reach.
-                    Prepared update = Prepared.of(table, it -> it.newOverwrite()
-                            .deleteFile(live.getFirst())
-                            .addFile(newFile())
-                            .commit());
-                    TestCatalog.metadata(catalog.send(Operation.COMMIT_TABLE, "t", update.request().toString()));
+                    Prepared update = Prepared.of(
+                            table,
+                            it -> it.newOverwrite()
+                                    .deleteFile(live.getFirst())
+                                    .addFile(newFile())
+                                    .commit());
+                    TestCatalog.metadata(catalog.send(
+                            Operation.COMMIT_TABLE, "t", update.request().toString()));
                 }
                 case 4 -> {
                     deleted.add(live.getFirst());

@@ -46,13 +46,17 @@ class UnseenLossesTest extends OnOneTable {
         table.updateSpec().addField("zone").commit();
         DataFile kept = Lake.describe(table).withPartitionPath("zone=1").build();
         land(Prepared.append(table, kept));
-        Prepared merging = Prepared.of(table, draft -> draft.newAppend()
-                .appendFile(Lake.describe(table).withPartitionPath("zone=1").build())
-                .commit());
+        Prepared merging = Prepared.of(
+                table,
+                draft -> draft.newAppend()
+                        .appendFile(
+                                Lake.describe(table).withPartitionPath("zone=1").build())
+                        .commit());
         AvroEdits.edit(
                 catalog.io,
                 merging.snapshot().dataManifests(catalog.io).getFirst().path(),
-                schema -> schema.replace("\"zone\",\"type\":[\"null\",\"int\"]", "\"zone\",\"type\":[\"null\",\"long\"]"),
+                schema ->
+                        schema.replace("\"zone\",\"type\":[\"null\",\"int\"]", "\"zone\",\"type\":[\"null\",\"long\"]"),
                 entries -> entries.forEach(entry ->
                         ((GenericRecord) ((GenericRecord) entry.get("data_file")).get("partition")).put("zone", 1L)));
         markAsAdded(merging, table.currentSnapshot().snapshotId());

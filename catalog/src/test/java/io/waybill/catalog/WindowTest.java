@@ -665,9 +665,11 @@ class WindowTest extends OnOneTable {
         JsonNode filed = TestCatalog.json(TableMetadataParser.toJson(shown));
         if (shown.properties().containsKey(ShownProperties.MARKER)) {
             filed.withObjectProperty("properties")
-                    .remove(List.of(ShownProperties.MARKER, "write.delete.mode", "write.update.mode", "write.merge.mode"));
+                    .remove(List.of(
+                            ShownProperties.MARKER, "write.delete.mode", "write.update.mode", "write.merge.mode"));
         }
-        assertThat(TestCatalog.json(TableMetadataParser.toJson(TableMetadataParser.read(catalog.io, shown.metadataFileLocation()))))
+        assertThat(TestCatalog.json(
+                        TableMetadataParser.toJson(TableMetadataParser.read(catalog.io, shown.metadataFileLocation()))))
                 .isEqualTo(filed);
         return shown;
     }

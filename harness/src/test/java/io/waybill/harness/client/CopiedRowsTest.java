@@ -218,7 +218,10 @@ class CopiedRowsTest extends OnACluster {
 
         copy = Lake.describe(observed).withMetrics(ids(2, 3)).build();
         Table ours = client().loadTable(name);
-        update(ours).validateFromSnapshot(ours.snapshot(branch).snapshotId()).toBranch(branch).commit();
+        update(ours)
+                .validateFromSnapshot(ours.snapshot(branch).snapshotId())
+                .toBranch(branch)
+                .commit();
         assertThat(Lake.live(stock.loadTable(name), branch)).containsExactly(copy.location());
     }
 

@@ -180,7 +180,11 @@ public record Delta(
 
     /** A rewrite may remove a file and add it again, as with new statistics. No kept delete file would reach it under a later number. */
     private static void requireNoneOutgrowsItsDeletes(
-            SnapshotInfo snapshot, List<FileEntry> added, List<FileEntry> removed, List<Manifest> parentList, Manifests manifests) {
+            SnapshotInfo snapshot,
+            List<FileEntry> added,
+            List<FileEntry> removed,
+            List<Manifest> parentList,
+            Manifests manifests) {
         Map<String, Long> numbers = new HashMap<>();
         filter(added, FileEntry::isData).forEach(file -> numbers.put(file.path(), file.effectiveSequenceNumber()));
         List<FileEntry> raised =
@@ -189,7 +193,10 @@ public record Delta(
             return;
         }
         Set<String> paths = identities(raised);
-        long oldest = raised.stream().mapToLong(FileEntry::effectiveSequenceNumber).min().orElseThrow();
+        long oldest = raised.stream()
+                .mapToLong(FileEntry::effectiveSequenceNumber)
+                .min()
+                .orElseThrow();
         Predicate<FileEntry> mayReach = deletes -> deletes.isLive()
                 && deletes.effectiveSequenceNumber() >= oldest
                 && (deletes.referencedFile() == null || paths.contains(deletes.referencedFile()));
@@ -207,7 +214,11 @@ public record Delta(
      * file's rows may live on in a rival's copy, where they would escape a delete, or be doubled by this writer's copy.
      */
     private static void requireRemovalsMade(
-            SnapshotInfo snapshot, boolean overcounts, List<FileEntry> written, List<FileEntry> added, List<FileEntry> removed) {
+            SnapshotInfo snapshot,
+            boolean overcounts,
+            List<FileEntry> written,
+            List<FileEntry> added,
+            List<FileEntry> removed) {
         long announced = requireNonNullElse(snapshot.count(SnapshotSummary.DELETED_FILES_PROP), 0L);
         if (announced == 0) {
             return;

@@ -182,7 +182,15 @@ public final class SentSnapshot {
             missesDeletes = !afterExpiry && baseInRequest != null && baseInRequest.hidesDeletes();
             delta = new Once<>(() -> afterExpiry
                     ? inspectOrphan(table, baseList, baseInRequest)
-                    : Delta.inspect(sent, list.get(), requireNonNull(baseList), isFirst, overcounts, definition, files, manifests));
+                    : Delta.inspect(
+                            sent,
+                            list.get(),
+                            requireNonNull(baseList),
+                            isFirst,
+                            overcounts,
+                            definition,
+                            files,
+                            manifests));
         }
         if (missesDeletes && delta.get().rewritesRows()) {
             throw Delta.rewritesHiddenDeletes(sent);

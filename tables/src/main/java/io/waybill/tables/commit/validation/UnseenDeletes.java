@@ -77,7 +77,8 @@ public final class UnseenDeletes {
         // Its writer knew of each file that it chose to remove, and so of all that came before.
         long dropsBelow = isJavas ? oldestByJavasCount() : Long.MAX_VALUE;
         long seen = delta.removed().stream()
-                .filter(file -> file.isData() || (file.deletesByEquality() && file.effectiveSequenceNumber() >= dropsBelow))
+                .filter(file ->
+                        file.isData() || (file.deletesByEquality() && file.effectiveSequenceNumber() >= dropsBelow))
                 .mapToLong(file -> requireNonNullElse(file.fileSequenceNumber(), file.effectiveSequenceNumber()))
                 .max()
                 .orElseThrow();
@@ -124,8 +125,12 @@ public final class UnseenDeletes {
         return Doubt.unlessRead(() -> {
             Parallel parallel = manifests.warehouse().parallel();
             List<Manifest> suspects = parallel
-                    .map(newer, it -> Reservation.apart(() -> manifests.select(it, wanted::test).contains(true))
-                            ? List.of(it) : List.<Manifest>of())
+                    .map(
+                            newer,
+                            it -> Reservation.apart(() ->
+                                            manifests.select(it, wanted::test).contains(true))
+                                    ? List.of(it)
+                                    : List.<Manifest>of())
                     .stream()
                     .flatMap(List::stream)
                     .toList();
@@ -145,7 +150,8 @@ public final class UnseenDeletes {
         DecodedFile.forEach(table, manifest, manifests.open(manifest), wanted, (entry, file) -> {
             if (FileFilter.isComparable(table.metadata().spec(spec))
                     ? removed.areReachedBy((DeleteFile) file)
-                    : delta.removed().stream().anyMatch(it -> it.isData() && it.manifest().partitionSpecId() == spec)) {
+                    : delta.removed().stream()
+                            .anyMatch(it -> it.isData() && it.manifest().partitionSpecId() == spec)) {
                 reaching.add(entry);
             }
         });
