@@ -5,10 +5,13 @@ import static org.apache.iceberg.DataOperations.DELETE;
 import static org.apache.iceberg.DataOperations.OVERWRITE;
 import static org.apache.iceberg.DataOperations.REPLACE;
 
+import io.waybill.ledger.Ledger;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.apache.iceberg.ContentFile;
@@ -30,6 +33,9 @@ final class Planner {
 
     /** Files whose rows were in no file before them, and are no run's. */
     private final Set<String> originals = new HashSet<>();
+
+    /** When a job first set out to copy each file's rows into another file. */
+    private final Map<String, Long> copiedAtMillis = new HashMap<>();
 
     Planner(World world) {
         this.world = world;
@@ -78,11 +84,14 @@ final class Planner {
 
     /**
      * A file that the branch has. A job that finds it gone when it tries again gives up, as its rows may have moved. It takes no
-     * rewritten file, since after a rollback no catalog could know that the branch has those rows.
+     * rewritten file, since after a rollback no catalog could know that the branch has those rows. Nor does it take one whose
+     * rewrite the file guard has forgotten, since the branch may move to that rewrite before the append arrives.
      */
     Plan appendAgain(Version base, String branch) {
+        long forgottenUpTo = scheduler.millis() - Ledger.KEY_LIFETIME.toMillis();
         List<String> files = lake.livePaths(base.head(branch)).stream()
                 .filter(originals::contains)
+                .filter(file -> copiedAtMillis.getOrDefault(file, Long.MAX_VALUE) > forgottenUpTo)
                 .toList();
         if (files.isEmpty()) {
             return append(base, branch);
@@ -216,6 +225,7 @@ final class Planner {
         if (removed.isEmpty()) {
             return append(base, branch);
         }
+        removed.forEach(file -> copiedAtMillis.putIfAbsent(file, scheduler.millis()));
         Snapshot start = base.head(branch);
         long lastDelete = datedAtBase ? start.sequenceNumber() : Long.MAX_VALUE;
         List<Row> rows = rowsOf(base, branch, removed, lastDelete);
