@@ -400,7 +400,7 @@ paths:
     post:
       operationId: updateCatalogProperties
       summary: Set or remove them, with the same body as for a namespace
-      description: Only `gc.enabled` and names that begin with `waybill.` or `history.expire.` are taken.
+      description: Only `gc.enabled`, isolation levels and names that begin with `waybill.` or `history.expire.` are taken.
       parameters:
         - $ref: '#/components/parameters/Key'
       responses:

@@ -23,7 +23,7 @@ shown properties only from cluster format 4. A replay from an old file has its p
 
 **Copies.** Showing the ban on both twins is simpler, but then a copy would stop its original's upkeep. So a register notes that it came beside a live twin. 0.5.0 noted nothing; there
 a twin that was created here is taken for the original. My first rule for that case counted dropped twins too, and took a table that had been unregistered and registered again for a copy
-of its own copy. Two twins that 0.5.0 both got by a register stay unprotected, and so does a copy under another UUID. Waybill's clients see a copy's ban too, since their expiry spares only
+of its own copy. Two twins that 0.5.0 both got by a register stay unprotected, and so does a copy that it got under another UUID. Waybill's clients see a copy's ban too, since their expiry spares only
 what their own table reaches. They do not see that of an expiring table.
 
 **Nothing could be deleted.** The checks on an overtaken expiry looked needless, but two engines still overlap on a plain table, and a table object can be older than the setting. Their tests now hide
@@ -31,3 +31,7 @@ the shown properties from the library. A second stock Java expiry did not reprod
 
 **What engines lose.** Orphans of a managed table were already the catalog's, and Waybill's client still cleans up others. A Kafka Connect sink was retired by an engine's expiry of its last
 snapshot, so `waybill table retire-sink` now sends that. A new row for retired sinks would have been a second mechanism.
+I expected Spark's `rest-catalog-purge` to remain a way to purge. The real engine showed that it checks `gc.enabled` first, so `waybill table drop --purge` came too.
+
+**Isolation levels** on a namespace were accepted and did nothing, since engines read the table alone. They are now inherited and shown. That would have had every append's receipt read the namespaces.
+Instead a receipt keeps the end of the token that its sender holds, and the next load corrects it.

@@ -6,5 +6,6 @@
 - **Fix:** a plain drop is a departure if a table with the same UUID stays.
 - **Not taken:** counting every plain drop. An earlier table of the same UUID, or a neighbour, would then stop deletions for good.
 - **Cost:** after such a drop the catalog deletes none of its own files for the original any more. A drop with a purge avoids that.
-- **Left,** by reading: a copy under another UUID is protected only by an unregister.
+- **Left at first,** by reading: a copy under another UUID was protected only by an unregister. A test then showed it. Since 0.6.0 a plain drop is also a departure if a live table has
+  lists in a directory that the dropped one came with (`Copies`). A mere neighbour has none there.
 - **Test:** `DepartedTablesTest.aDroppedCopyKeepsItsListUnlessItWasPurged`.

@@ -71,12 +71,16 @@ class DepartedTablesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aDroppedCopyKeepsItsListUnlessItWasPurged(boolean purge) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aDroppedCopyKeepsItsListUnlessItWasPurged(boolean purge, boolean hasAnotherUuid) {
         catalog.create("t", Map.of("waybill.expire.enabled", "true", "history.expire.max-snapshot-age-ms", "1"));
         catalog.append("t");
         TableMetadata copied = catalog.load("t");
-        register(copied.metadataFileLocation());
+        if (hasAnotherUuid) {
+            registerUnderAnotherUuid(copied);
+        } else {
+            register(copied.metadataFileLocation());
+        }
         catalog.get(catalog.owner, Operation.DROP_TABLE, "copy", Map.of("purgeRequested", "" + purge));
         sweepAfter(26, 1);
 
@@ -474,6 +478,30 @@ class DepartedTablesTest {
                   {"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": 77}]}
                 """.formatted(
                         table.currentSnapshot().snapshotId(), catalog.ledger.now(), list)));
+    }
+
+    @Test
+    void noClientMayCleanUpACopyUnderAnotherUuidEither() {
+        catalog.create("t", Map.of());
+        catalog.append("t");
+
+        registerUnderAnotherUuid(catalog.load("t"));
+
+        assertThat(catalog.load("copy").properties()).containsEntry("gc.enabled", "false");
+        assertThat(catalog.load("t").properties()).doesNotContainKey("gc.enabled");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Its files stay for a day, so that the drop can be undone",
+            withExceptions = AssertionError.class)
+    void aPurgeLeavesTheLocationEmptyForTrinosNextCreate() {
+        String location = catalog.create("t", Map.of()).location();
+
+        catalog.get(catalog.owner, Operation.DROP_TABLE, "t", Map.of("purgeRequested", "true"));
+        sweepAfter(0, 0);
+
+        assertThat(catalog.files).noneMatch(file -> file.startsWith(location));
     }
 
     private void sweepAfter(int... hours) {

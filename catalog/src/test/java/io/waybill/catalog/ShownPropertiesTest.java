@@ -165,6 +165,24 @@ class ShownPropertiesTest {
         assertThat(catalog.load("copy").properties()).containsEntry(GC_ENABLED, "false");
     }
 
+    @Test
+    void anAppendsReceiptDoesNotHideANewSettingFromTheNextLoad() {
+        catalog.create("t", Map.of());
+        String held = changes("t", Map.of()).get("token").asText();
+        catalog.send(Operation.UPDATE_NAMESPACE, "", "{\"updates\": {\"write.merge.isolation-level\": \"snapshot\"}}");
+
+        Request append = catalog.request(
+                Operation.APPEND, "t", TestCatalog.appendOf(catalog.newFile(0)).toString());
+        String next = json(catalog.owner.handle(append.with(Map.of("held", held))))
+                .at("/versions/0/token")
+                .asText();
+
+        JsonNode loaded = changes("t", Map.of("since", next));
+        assertThat(loaded.get("full").asBoolean()).isFalse();
+        assertThat(loaded.at("/metadata/properties/write.merge.isolation-level").asText())
+                .isEqualTo("snapshot");
+    }
+
     private Reply load(Map<String, String> parameters) {
         return catalog.get(catalog.owner, Operation.LOAD_TABLE, "t", parameters);
     }

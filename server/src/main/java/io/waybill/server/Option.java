@@ -4,10 +4,9 @@ import static java.util.Comparator.comparingInt;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.waybill.catalog.Settings;
+import io.waybill.tables.validity.Spelling;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
-import java.util.Locale;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Every key of a node's configuration, with its default. One without a default is required. */
@@ -115,24 +114,7 @@ enum Option {
                 .orElseThrow();
     }
 
-    /** The Levenshtein distance, where letter case and the kind of punctuation do not count. */
     int editsFrom(String spelling) {
-        String mine = plain(key);
-        String theirs = plain(spelling);
-        int[] above = IntStream.rangeClosed(0, theirs.length()).toArray();
-        for (int i = 0; i < mine.length(); i++) {
-            int[] row = new int[above.length];
-            row[0] = i + 1;
-            for (int j = 0; j < theirs.length(); j++) {
-                int replaced = above[j] + (mine.charAt(i) == theirs.charAt(j) ? 0 : 1);
-                row[j + 1] = Math.min(replaced, Math.min(row[j], above[j + 1]) + 1);
-            }
-            above = row;
-        }
-        return above[theirs.length()];
-    }
-
-    private static String plain(String key) {
-        return key.toLowerCase(Locale.ROOT).replaceAll("[-_]", ".");
+        return Spelling.edits(key, spelling);
     }
 }

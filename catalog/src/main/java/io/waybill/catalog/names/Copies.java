@@ -6,7 +6,9 @@ import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.Draft;
 import io.waybill.tables.state.Footprint;
+import io.waybill.tables.state.Head;
 import io.waybill.tables.state.Overlay;
 import io.waybill.tables.state.RowKind;
 import io.waybill.tables.state.TableState;
@@ -14,7 +16,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Tells a table that was registered beside a live one with its UUID, and so names that one's files. */
+/** Tells a table that was registered beside a live one with its UUID or its manifest lists, and so names that one's files. */
 public final class Copies {
     private final Ledger ledger;
 
@@ -27,36 +29,48 @@ public final class Copies {
     }
 
     /**
-     * For a table that is being registered.
+     * For a new table.
      *
      * @param replaced the table that it takes the name from
      */
-    public static void record(Transaction transaction, String uuid, long tableId, @Nullable Long replaced) {
-        Rows rows = transaction.uncheckedRows();
-        if (liveTwins(rows, uuid, tableId).anyMatch(id -> !id.equals(replaced))) {
-            transaction.put(key(tableId), new byte[0]);
+    public static void record(Transaction transaction, Draft table, @Nullable Long replaced) {
+        List<String> adopted = Footprint.adopted(table.lineage().rows(), table.tableId());
+        String uuid = table.definition().metadata().uuid();
+        if (liveTwins(transaction.uncheckedRows(), table.tableId(), uuid, adopted)
+                .anyMatch(id -> !id.equals(replaced))) {
+            transaction.put(key(table.tableId()), new byte[0]);
         }
     }
 
+    /** Whether a live table has this one's UUID, or lists in a directory that this one came with. */
+    static boolean hasLiveTwin(Rows rows, long tableId, String uuid) {
+        return liveTwins(rows, tableId, uuid).findAny().isPresent();
+    }
+
     public boolean sharesFilesWithOriginal(TableState table) {
+        Rows rows = ledger.rows();
         Boolean may = mayBeCopy.getIfPresent(table.definition());
         if (may == null) {
-            may = Uuids.tables(ledger.rows(), uuidOf(table)).size() > 1 && wasRegistered(table.id());
+            may = rows.get(key(table.id())) != null
+                    || (Uuids.tables(rows, uuidOf(table)).size() > 1 && Footprint.hasAdopted(rows, table.id()));
             mayBeCopy.put(table.definition(), may);
         }
         // Releases before 0.6.0 wrote no row. A twin that was created here is the original all the same.
         return may
-                && liveTwins(ledger.rows(), uuidOf(table), table.id())
-                        .anyMatch(twin -> ledger.rows().get(key(table.id())) != null || !wasRegistered(twin));
+                && liveTwins(rows, table.id(), uuidOf(table))
+                        .anyMatch(twin -> rows.get(key(table.id())) != null || !Footprint.hasAdopted(rows, twin));
     }
 
-    private boolean wasRegistered(long tableId) {
-        return !Footprint.adopted(new Overlay(ledger.rows(), List.of()), tableId)
-                .isEmpty();
+    private static Stream<Long> liveTwins(Rows rows, long tableId, String uuid) {
+        return liveTwins(rows, tableId, uuid, Footprint.adopted(new Overlay(rows, List.of()), tableId));
     }
 
-    private static Stream<Long> liveTwins(Rows rows, String uuid, long tableId) {
-        return Uuids.tables(rows, uuid).stream().filter(id -> id != tableId && !Dropped.isDropped(rows, id));
+    /** @param adopted the directories of the lists that the table came with */
+    private static Stream<Long> liveTwins(Rows rows, long tableId, String uuid, List<String> adopted) {
+        return Stream.concat(
+                        Uuids.tables(rows, uuid).stream(),
+                        adopted.stream().flatMap(directory -> Footprint.usersOfLists(rows, directory).stream()))
+                .filter(id -> id != tableId && !Dropped.isDropped(rows, id) && Head.read(rows, id) != null);
     }
 
     private static String uuidOf(TableState table) {

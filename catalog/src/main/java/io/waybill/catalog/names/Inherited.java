@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import io.waybill.catalog.keys.Transaction;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Rows;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.files.Parallel;
 import io.waybill.tables.state.Definition;
 import io.waybill.tables.state.WindowRule;
@@ -82,6 +83,7 @@ public final class Inherited {
     static boolean applies(String property) {
         return property.startsWith("waybill.")
                 || property.startsWith("history.expire.")
+                || RebaseConsent.ISOLATION_LEVELS.contains(property)
                 || property.equals(TableProperties.GC_ENABLED);
     }
 

@@ -44,7 +44,7 @@ public final class Namespaces {
                 Refusal.ifInvalid(() -> Namespace.of(JsonUtil.getStringArray(JsonUtil.get("namespace", body))));
         Names.requireValid(namespace);
         Map<String, String> properties = locations.withDefault(namespace, stringMap(body, "properties"));
-        requireValid(namespace, properties);
+        requireValid(namespace, Map.of(), properties);
         if (transaction.exists(Names.key(namespace))) {
             throw new Refusal(Problem.ALREADY_EXISTS, "Namespace already exists: " + namespace);
         }
@@ -76,8 +76,8 @@ public final class Namespaces {
         if (!both.isEmpty()) {
             throw new Refusal(Problem.UNPROCESSABLE, "Cannot both set and remove properties: " + both);
         }
-        requireValid(namespace, updates);
         Map<String, String> properties = shown(transaction.get(key(namespace)), namespace, transaction.uncheckedRows());
+        requireValid(namespace, properties, updates);
         locations.requireAllowed(namespace, properties, updates);
         ObjectNode reply = JsonUtil.mapper().createObjectNode();
         reply.putPOJO("updated", updates.keySet());
@@ -156,13 +156,13 @@ public final class Namespaces {
         return namespace.isEmpty() ? CATALOG : Names.key(namespace);
     }
 
-    private static void requireValid(Namespace namespace, Map<String, String> properties) {
+    private static void requireValid(Namespace namespace, Map<String, String> before, Map<String, String> properties) {
         Map<String, String> forTables = Maps.filterKeys(properties, Inherited::applies);
         if (namespace.isEmpty() && forTables.size() < properties.size()) {
             throw Refusal.badRequest(
-                    "The catalog takes only gc.enabled and properties that begin with waybill. or history.expire.");
+                    "The catalog takes only gc.enabled, isolation levels and properties that begin with waybill. or history.expire.");
         }
-        PropertyRules.check(Map.of(), forTables);
+        PropertyRules.check(before, forTables);
     }
 
     private static Map<String, String> shown(byte @Nullable [] row, Namespace namespace, Rows rows) {

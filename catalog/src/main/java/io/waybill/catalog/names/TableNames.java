@@ -64,10 +64,7 @@ public final class TableNames {
         new Dropped(name, tableId, nowMillis, purge).record(transaction);
         String uuid = Uuids.of(transaction, tableId);
         // A plain drop is how Trino unregisters, and the table that stays would delete the files which the two share.
-        Rows rows = transaction.uncheckedRows();
-        if (!purge
-                && uuid != null
-                && Uuids.tables(rows, uuid).stream().anyMatch(id -> id != tableId && !Dropped.isDropped(rows, id))) {
+        if (!purge && uuid != null && Copies.hasLiveTwin(transaction.uncheckedRows(), tableId, uuid)) {
             Dropped.recordDeparture(transaction, tableId);
         }
         new LeftGrants(transaction, name).leave(uuid, caller);

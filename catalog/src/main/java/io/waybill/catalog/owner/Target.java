@@ -329,7 +329,7 @@ final class Target {
         if (creates()) {
             Footprints.beginIfEmpty(transaction);
             Dropped.recordArrival(transaction, table.definition().metadata().uuid());
-            Copies.record(transaction, table.definition().metadata().uuid(), table.id(), namedId);
+            Copies.record(transaction, draft, namedId);
             transaction.put(Names.key(name), Names.tableRow(table.id()));
             Creator.ofTable(table.id()).record(transaction, caller);
             transaction.put(Uuids.key(table.definition().metadata().uuid(), table.id()), Uuids.row(table.id()));

@@ -5,6 +5,7 @@ import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.TableState;
 import io.waybill.tables.state.WriteModes;
@@ -25,8 +26,18 @@ final class Shown {
 
     /** For every client. None knows which of a copy's files its original needs. */
     private ShownProperties toAll(TableState table, Inherited inherited) {
-        ShownProperties modes = writeModes.of(table);
-        return copies.sharesFilesWithOriginal(table) ? modes.and(ShownProperties.NO_GC) : modes;
+        return isolation(inherited)
+                .and(writeModes.of(table))
+                .and(copies.sharesFilesWithOriginal(table) ? ShownProperties.NO_GC : ShownProperties.NONE);
+    }
+
+    /** Engines read the levels from the table alone. The other level is their default. */
+    private static ShownProperties isolation(Inherited inherited) {
+        ShownProperties levels = ShownProperties.NONE;
+        for (String level : RebaseConsent.ISOLATION_LEVELS) {
+            levels = "snapshot".equalsIgnoreCase(inherited.get(level)) ? levels.with(level, "snapshot") : levels;
+        }
+        return levels;
     }
 
     /** For the endpoints that only Waybill's clients use. */

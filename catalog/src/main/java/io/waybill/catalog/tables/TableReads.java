@@ -273,10 +273,17 @@ public final class TableReads {
     }
 
     private String briefly(TableState table, Namespace namespace, String held) {
-        ShownProperties properties = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
-        List<Segment> head =
-                MetadataJson.head(table.showing(properties), tokens.lacksDefinition(held, table, properties));
-        return "{\"token\":\"" + tokens.of(table.id(), table.head(), properties) + "\"," + sizesField(table)
+        // A plain append reads no row for this. Its sender learns of other shown properties at its next load.
+        String token = tokens.following(held, table);
+        List<Segment> head;
+        if (token != null) {
+            head = MetadataJson.head(table, false);
+        } else {
+            ShownProperties properties = shown.toOwnClients(table, Inherited.once(ledger.rows(), namespace));
+            token = tokens.of(table.id(), table.head(), properties);
+            head = MetadataJson.head(table.showing(properties), true);
+        }
+        return "{\"token\":" + MetadataJson.quote(token) + "," + sizesField(table)
                 + fileFields(table, null)
                 + "\"full\":true,\"deferred\":true,\"named\":" + MetadataJson.namedSnapshots(table) + ",\"metadata\":"
                 + new String(Segment.join(head).bytes(), UTF_8) + "}";

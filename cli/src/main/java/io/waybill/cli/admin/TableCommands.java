@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "table", description = "Look at tables, or bring back a dropped one.")
+@Command(name = "table", description = "Look at tables, drop them, or bring them back.")
 public final class TableCommands {
     private static final String TABLE = "NAMESPACE.TABLE";
 
@@ -164,6 +164,18 @@ public final class TableCommands {
             @Parameters(paramLabel = "CONTROL_TOPIC.GROUP") String sink) {
         long expired = RetiredSink.retire(remote.client(), table, sink);
         remote.done("Expired the sink's last snapshot, " + expired + ". Do not start the sink again.");
+    }
+
+    @Command(description = "Drop a table. That can be undone for 24 hours.")
+    void drop(
+            @Mixin Remote remote,
+            @Parameters(paramLabel = TABLE) String table,
+            @Option(
+                            names = "--purge",
+                            description = "Have the catalog delete the files that only this table has, a day later.")
+                    boolean purge) {
+        remote.client().delete(Names.tablePath(table) + "?purgeRequested=" + purge);
+        remote.done(table + " is dropped.");
     }
 
     @Command(description = "Bring back a table that was dropped in the last 24 hours.")

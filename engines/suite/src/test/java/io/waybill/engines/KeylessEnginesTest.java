@@ -214,7 +214,7 @@ class KeylessEnginesTest {
         try (Engine spark = Engine.spark(site.site(), client, settings)) {
             spark.run("CREATE TABLE " + table + " AS SELECT 1 AS id");
             String file = spark.value("SELECT file_path FROM " + table + ".files");
-            if (!sends) {
+            if (client == Client.STOCK) {
                 assertThatThrownBy(() -> spark.run("DROP TABLE " + table + " PURGE"))
                         .hasMessageContaining("GC is disabled");
                 leaveExpiryToEngines(table);

@@ -128,7 +128,9 @@ class LookingInTest {
 
         table.refresh();
         assertThat(table.snapshots()).hasSize(2).noneMatch(it -> it.snapshotId() == last);
-        catalog.dropTable(TableIdentifier.of(DEPOT, "sunk"));
+        assertThat(operator.run("table", "drop", "depot.sunk", "--purge").output())
+                .contains("dropped");
+        assertThat(catalog.tableExists(TableIdentifier.of(DEPOT, "sunk"))).isFalse();
     }
 
     @Test

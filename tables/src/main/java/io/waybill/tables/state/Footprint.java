@@ -384,11 +384,15 @@ public final class Footprint {
         Set<Long> tables = new HashSet<>();
         String directory = parentOf(file);
         collect(rows, exactly(directory).tag(Use.ADOPTED.ordinal()), tables, Integer.MAX_VALUE);
-        if (!tables.isEmpty()) {
-            // A metadata directory is either named by itself, or lies right inside a table's location.
-            collect(rows, exactly(directory), tables, Integer.MAX_VALUE);
-            collect(rows, exactly(parentOf(directory)), tables, Integer.MAX_VALUE);
-        }
+        return tables.isEmpty() ? tables : usersOfLists(rows, directory);
+    }
+
+    /** The tables that may have lists or manifests right in a directory. */
+    public static Set<Long> usersOfLists(Rows rows, String directory) {
+        Set<Long> tables = new HashSet<>();
+        // A metadata directory is either named by itself, or lies right inside a table's location.
+        collect(rows, exactly(directory), tables, Integer.MAX_VALUE);
+        collect(rows, exactly(parentOf(directory)), tables, Integer.MAX_VALUE);
         tables.remove(ERASED);
         return tables;
     }

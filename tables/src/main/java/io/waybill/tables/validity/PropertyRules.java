@@ -52,9 +52,12 @@ public final class PropertyRules {
         return value != null && TRUE.contains(value.toLowerCase(Locale.ROOT));
     }
 
-    /** Refuses bad values, except those that were there before: a table must be able to correct them one by one. */
+    /** Refuses unknown names and bad values, except those that were there before: a table must be able to correct them one by one. */
     public static void check(Map<String, String> before, Map<String, String> after) {
         after.forEach((name, value) -> {
+            if (!before.containsKey(name)) {
+                PropertyNames.requireKnown(name);
+            }
             if (!value.equals(before.get(name)) && !RebaseConsent.isWithdrawal(name, value)) {
                 check(name, value);
             }

@@ -53,7 +53,7 @@ public record RebaseConsent(
 
     public static final RebaseConsent WITHHELD = new RebaseConsent(false, "", (_, _) -> null);
 
-    private static final List<String> ISOLATION_LEVELS = List.of(
+    public static final List<String> ISOLATION_LEVELS = List.of(
             TableProperties.DELETE_ISOLATION_LEVEL,
             TableProperties.UPDATE_ISOLATION_LEVEL,
             TableProperties.MERGE_ISOLATION_LEVEL);
@@ -156,10 +156,10 @@ public record RebaseConsent(
         return switch (waiver) {
             case NO_MERGES -> isDeclared(NO_MERGES, table);
             case NO_OVERWRITES -> isDeclared(NO_OVERWRITES, table);
-            // Engines read these from the table alone.
+            // Engines are shown the levels that a table inherits.
             case SNAPSHOT_ISOLATION ->
                 ISOLATION_LEVELS.stream()
-                        .map(table.metadata().properties()::get)
+                        .map(level -> properties.apply(table, level))
                         .allMatch("snapshot"::equalsIgnoreCase);
             case OVER_APPENDS -> Boolean.parseBoolean(properties.apply(table, OVER_APPENDS));
         };
