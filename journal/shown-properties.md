@@ -21,6 +21,10 @@ shown properties only from cluster format 4. A replay from an old file has its p
 - Iceberg's Java table object takes new metadata only if the file's name has changed. So it misses a namespace's new setting until the next commit.
 - A standard commit's reply reads the namespaces' rows once more. A load reads no more than it did, since it now reads them once for all of its questions.
 
+**A loss that this first caused.** A model that tested it had stock Spark set `gc.enabled=false` on a managed table. The statement succeeded and stored nothing, and the collector went on deleting, since Java's library sends only
+values that differ from those it loaded. I had known that of windows, and not seen that here the setting guards files. Java's clients are now shown `FALSE`. Others keep `false`, since a stricter parser might refuse the capitals.
+An owner who types `FALSE` is still not heard.
+
 **Copies.** Showing the ban on both twins is simpler, but then a copy would stop its original's upkeep. So a register notes that it came beside a live twin. 0.5.0 noted nothing; there
 a twin that was created here is taken for the original. My first rule for that case counted dropped twins too, and took a table that had been unregistered and registered again for a copy
 of its own copy. Two twins that 0.5.0 both got by a register stay unprotected, and so does a copy that it got under another UUID. Waybill's clients see a copy's ban too, since their expiry spares only

@@ -51,7 +51,8 @@ class ProtectionTest {
             """)
     void aWriterCannotCoverANamespacesSettingByAnyRoute(String inherited, String looser) {
         setOnNamespace(inherited);
-        Table table = catalog.create("t", Map.of());
+        catalog.create("t", Map.of());
+        Map<String, String> before = catalog.load("t").properties();
         ObjectNode commit = setting(looser);
 
         assertForbidden(asWriter(Operation.COMMIT_TABLE, commit.toString()));
@@ -61,7 +62,7 @@ class ProtectionTest {
                 Operation.CREATE_TABLE,
                 creating(looser).put("stage-create", true).toString()));
 
-        assertThat(catalog.load("t").properties()).isEqualTo(table.properties());
+        assertThat(catalog.load("t").properties()).isEqualTo(before);
         assertThat(catalog.send(Operation.COMMIT_TABLE, "t", commit.toString()).status())
                 .isEqualTo(200);
     }
@@ -138,8 +139,11 @@ class ProtectionTest {
 
         Reply reply =
                 asWriter(Operation.COMMIT_TABLE, setting(table.properties()).toString());
+        ObjectNode like = creating("a=b").put("stage-create", true).putPOJO("properties", table.properties());
+        Reply staged = asWriter(Operation.CREATE_TABLE, like.toString());
 
         assertThat(reply.status()).as(text(reply)).isEqualTo(200);
+        assertThat(staged.status()).as(text(staged)).isEqualTo(200);
     }
 
     private Reply commitAsWriter(Table table, Consumer<Transaction> steps) {

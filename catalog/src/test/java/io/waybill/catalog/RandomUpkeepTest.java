@@ -183,7 +183,7 @@ class RandomUpkeepTest {
     }
 
     private void expire(Table table) {
-        if ("false".equals(table.properties().get(TableProperties.GC_ENABLED))) {
+        if ("false".equalsIgnoreCase(table.properties().get(TableProperties.GC_ENABLED))) {
             return; // As the catalog shows it while snapshots are hidden.
         }
         table.expireSnapshots()

@@ -233,6 +233,23 @@ class RebaseConsentTest {
     }
 
     @Test
+    void aNamespacesIsolationIsShownAndCountsUnlessTheTableHasItsOwn() {
+        catalog.send(Operation.UPDATE_NAMESPACE, "", """
+                {"updates": {"write.delete.isolation-level": "snapshot", "write.update.isolation-level": "snapshot",
+                             "write.merge.isolation-level": "snapshot"}}""");
+        assertThat(catalog.load("t").properties()).containsEntry("write.merge.isolation-level", "snapshot");
+        Prepared late = prepare(TRINO_UPDATE);
+        catalog.append("t");
+        assertLands(late);
+
+        set("write.merge.isolation-level", "serializable");
+        assertThat(catalog.load("t").properties()).containsEntry("write.merge.isolation-level", "serializable");
+        late = prepare(TRINO_UPDATE);
+        catalog.append("t");
+        assertThat(send(late).status()).isEqualTo(409);
+    }
+
+    @Test
     void snapshotIsolationCountsOnlyIfAllThreeLevelsHaveIt() {
         set("write.update.isolation-level", "snapshot");
         set("write.merge.isolation-level", "snapshot");

@@ -13,6 +13,7 @@ import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.WindowRule;
 import java.util.List;
 import java.util.Map;
+import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
@@ -64,19 +65,20 @@ class ShownPropertiesTest {
     @ValueSource(strings = {"0", "1"})
     void aReplayFromAnOldFileShowsWhatTheFirstAnswerDid(String window) {
         catalog.create("t", Map.of(Managed.PROPERTY, "true", WindowRule.SIZE, window, GC_ENABLED, "true"));
-        Request request = catalog.request(Operation.COMMIT_TABLE, "t", setting(Map.of("a", "b")));
+        Request request = catalog.request(Operation.COMMIT_TABLE, "t", setting(Map.of("a", "b")))
+                .with(Map.of("library", IcebergBuild.fullVersion()));
         JsonNode first = json(catalog.owner.handle(request));
         catalog.append("t");
 
         assertThat(json(catalog.owner.handle(request))).isEqualTo(first);
-        assertThat(first.at("/metadata/properties/gc.enabled").asText()).isEqualTo("false");
+        assertThat(first.at("/metadata/properties/gc.enabled").asText()).isEqualTo("FALSE");
     }
 
     @Test
     void whatIsWrittenBackOrGivenToANewTableDoesNotStick() {
         setOnNamespace("true");
         Map<String, String> shown = catalog.create("t", Map.of()).properties();
-        assertThat(shown).containsEntry(GC_ENABLED, "false");
+        assertThat(shown).containsEntry(GC_ENABLED, "FALSE");
 
         metadata(catalog.send(Operation.COMMIT_TABLE, "t", setting(shown)));
         catalog.create("like", shown);
@@ -87,11 +89,12 @@ class ShownPropertiesTest {
         }
     }
 
-    @Test
-    void theOwnersOwnBanIsStored() {
-        catalog.create("t", Map.of(Managed.PROPERTY, "true"));
+    @ParameterizedTest
+    @ValueSource(strings = {"0", "1"})
+    void theOwnersOwnBanIsStoredThoughItsLibrarySendsOnlyWhatDiffers(String window) {
+        Table table = catalog.create("t", Map.of(Managed.PROPERTY, "true", WindowRule.SIZE, window));
 
-        metadata(catalog.send(Operation.COMMIT_TABLE, "t", setting(Map.of(GC_ENABLED, "false"))));
+        table.updateProperties().set(GC_ENABLED, "false").commit();
 
         assertThat(own("t")).containsEntry(GC_ENABLED, "false");
     }
@@ -139,7 +142,7 @@ class ShownPropertiesTest {
         assertThat(catalog.load("copy").properties()).containsEntry(GC_ENABLED, "false");
         assertThat(catalog.load("t").properties()).doesNotContainKey(GC_ENABLED);
         JsonNode held = changes("copy", Map.of());
-        assertThat(held.at("/metadata/properties/gc.enabled").asText()).isEqualTo("false");
+        assertThat(held.at("/metadata/properties/gc.enabled").asText()).isEqualTo("FALSE");
         Map<String, String> since = Map.of("since", held.get("token").asText());
         assertThat(changes("copy", since).get("metadata").has("properties")).isFalse();
 

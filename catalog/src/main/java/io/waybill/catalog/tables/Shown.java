@@ -5,6 +5,7 @@ import io.waybill.catalog.names.Inherited;
 import io.waybill.catalog.names.Managed;
 import io.waybill.ledger.FormatLevel;
 import io.waybill.ledger.Ledger;
+import io.waybill.tables.commit.compat.Sender;
 import io.waybill.tables.commit.rebase.RebaseConsent;
 import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.state.TableState;
@@ -25,10 +26,10 @@ final class Shown {
     }
 
     /** For every client. None knows which of a copy's files its original needs. */
-    private ShownProperties toAll(TableState table, Inherited inherited) {
+    private ShownProperties toAll(TableState table, Inherited inherited, ShownProperties noGc) {
         return isolation(inherited)
                 .and(writeModes.of(table))
-                .and(copies.sharesFilesWithOriginal(table) ? ShownProperties.NO_GC : ShownProperties.NONE);
+                .and(copies.sharesFilesWithOriginal(table) ? noGc : ShownProperties.NONE);
     }
 
     /** Engines read the levels from the table alone. The other level is their default. */
@@ -42,7 +43,7 @@ final class Shown {
 
     /** For the endpoints that only Waybill's clients use. */
     ShownProperties toOwnClients(TableState table, Inherited inherited) {
-        ShownProperties toAll = toAll(table, inherited);
+        ShownProperties toAll = toAll(table, inherited, ShownProperties.NO_GC_RESPELLED);
         return toAll.isEmpty() || FormatLevel.inForce(ledger.rows()).tokensTellShownProperties()
                 ? toAll
                 : ShownProperties.NONE;
@@ -52,10 +53,11 @@ final class Shown {
      * For the standard protocol. Iceberg's library cleans up after every snapshot that has gone between two of its loads,
      * those that the catalog expired included, and takes live files in doing so. Waybill's clients spare those.
      */
-    ShownProperties toStock(TableState table, Inherited inherited) {
-        ShownProperties toAll = toAll(table, inherited);
-        return new Managed(ledger.rows(), inherited).expires(table.definition())
-                ? toAll.and(ShownProperties.NO_GC)
-                : toAll;
+    ShownProperties toStock(TableState table, Inherited inherited, Sender sender) {
+        // Otherwise an owner's own false would never be sent, and the catalog would go on deleting.
+        ShownProperties noGc =
+                sender.sendsOnlyChangedValues() ? ShownProperties.NO_GC_RESPELLED : ShownProperties.NO_GC;
+        ShownProperties toAll = toAll(table, inherited, noGc);
+        return new Managed(ledger.rows(), inherited).expires(table.definition()) ? toAll.and(noGc) : toAll;
     }
 }

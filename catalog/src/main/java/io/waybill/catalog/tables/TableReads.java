@@ -112,7 +112,7 @@ public final class TableReads {
         return fromNewest(request, true, table -> {
             Inherited inherited = Inherited.once(ledger.rows(), request.namespace());
             boolean managed = isManaged(table, inherited);
-            ShownProperties properties = shown.toStock(table, inherited);
+            ShownProperties properties = shown.toStock(table, inherited, request.sender());
             String tag = tagOf(table, refsOnly, managed, properties);
             if (request.parameters().getOrDefault("if-none-match", "").contains(tag)) {
                 return new Reply(304, Map.of("ETag", tag), new byte[0], false);
@@ -396,7 +396,7 @@ public final class TableReads {
     private ShownProperties shownAfter(Request commit, TableState table) {
         return commit.operation() == Operation.UNREGISTER_TABLE
                 ? ShownProperties.NONE
-                : shown.toStock(table, Inherited.once(ledger.rows(), commit.namespace()));
+                : shown.toStock(table, Inherited.once(ledger.rows(), commit.namespace()), commit.sender());
     }
 
     private static Reply show(TableState table, boolean refsOnly, String fields, String tag) {

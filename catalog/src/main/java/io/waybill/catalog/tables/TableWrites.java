@@ -49,6 +49,7 @@ import io.waybill.tables.files.Uploads;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.Manifests;
 import io.waybill.tables.state.Definition;
+import io.waybill.tables.state.ShownProperties;
 import io.waybill.tables.validity.DefinitionRules;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -207,7 +208,7 @@ public final class TableWrites {
             }
             Names.requireValid(transaction, name);
             Names.requireFree(transaction.get(Names.key(name)), name, Names.Kind.TABLE);
-            Protection.checkCreate(transaction, request.caller(), name, metadata.properties());
+            Protection.checkCreate(transaction, request.caller(), name, ShownProperties.ownOf(metadata));
             new Overlaps(transaction, !request.caller().confined())
                     .place(name.namespace(), -1, null, Definition.Placement.of(metadata));
             if (!request.caller().principal().isAnonymous()) {

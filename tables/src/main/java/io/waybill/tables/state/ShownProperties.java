@@ -44,6 +44,9 @@ public final class ShownProperties {
     public static final ShownProperties NONE = new ShownProperties(Map.of());
     public static final ShownProperties NO_GC = NONE.with(GC_ENABLED, "false");
 
+    /** The same in a spelling that an owner's {@code false} differs from, and that Java reads alike. */
+    public static final ShownProperties NO_GC_RESPELLED = NONE.with(GC_ENABLED, "FALSE");
+
     /** A {@link Window}'s are the only ones that metadata files have too, since such a file lacks history just as a reply does. */
     static final ShownProperties WINDOW = NO_GC.with(PARTIAL, "true");
 
@@ -137,16 +140,17 @@ public final class ShownProperties {
         Map<String, String> listed = listedIn(properties);
         values.forEach((name, value) -> {
             boolean covers = name.equals(GC_ENABLED) && properties.has(name);
-            if (!listed.containsKey(name) && (covers || !properties.has(name))) {
-                if (covers) {
-                    properties.set(OWN_GC, properties.get(name));
-                }
+            if (covers && !listed.containsKey(name)) {
+                properties.set(OWN_GC, properties.get(name));
+            }
+            // A window's come last in a reply and first in a replay from its file, and must give way in both.
+            if (!properties.has(name) || (covers && !(listed.containsKey(name) && values.containsKey(PARTIAL)))) {
                 properties.put(name, value);
                 listed.put(name, value);
             }
         });
         if (listed.containsKey(PARTIAL)) {
-            listed.keySet().removeAll(WINDOW.values.keySet());
+            listed.entrySet().removeAll(WINDOW.values.entrySet());
         }
         properties.remove(MARKER);
         if (!listed.isEmpty()) {

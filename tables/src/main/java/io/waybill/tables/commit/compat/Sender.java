@@ -18,6 +18,11 @@ public record Sender(String library, boolean sendsKey, boolean seesAllHistory) {
         return library.startsWith(JAVA) && !sendsKey;
     }
 
+    /** Iceberg's Java library leaves out a property that is set to the value which it has loaded. */
+    public boolean sendsOnlyChangedValues() {
+        return library.startsWith(JAVA);
+    }
+
     /** After an expiry, Iceberg's Java library deletes the files of every snapshot that it saw before and sees no longer. */
     public boolean cleansUpByComparison() {
         return library.startsWith(JAVA);
