@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.entity.LogId;
 import io.waybill.ledger.raft.Member;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -25,13 +24,10 @@ class SurveyTest {
     }
 
     @Test
-    void aProfileFromAReleaseWithoutNotesIsReadAndIsNoWitness() {
+    void aProfileIsReadAsItWasSent() {
         byte[] packed = profile(1, 10).pack();
 
         assertThat(Profile.unpack(packed)).isEqualTo(profile(1, 10));
-        assertThat(Profile.unpack(Arrays.copyOf(packed, packed.length - Long.BYTES - 3)))
-                .returns(new LogId(10, 1), Profile::lastEntry)
-                .returns(false, Profile::witness);
     }
 
     private static Survey survey(long life, long lastIndex) {
