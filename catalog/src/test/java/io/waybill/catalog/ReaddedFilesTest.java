@@ -175,6 +175,22 @@ class ReaddedFilesTest extends OnOneTable {
         assertThat(table.newScan().planFiles()).hasSize(2);
     }
 
+    @Test
+    void aTableIsRegisteredAgainRightAfterAnExpiryThatLeftItsFileOnAnotherBranch() {
+        readded = file(table);
+        table.newAppend().appendFile(readded).commit();
+        table.newAppend().toBranch("side").commit();
+        table.newDelete().deleteFile(readded).commit();
+        table.newAppend().commit();
+        expiry().commit();
+        table.manageSnapshots().replaceBranch("main", "side").commit();
+
+        registerAgain();
+
+        table.refresh();
+        assertThat(Lake.live(table, "main")).containsExactly(readded.location());
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aFileThatAnExpiryHasLeftMayComeBackAfterAnHour(boolean isRegistered) {

@@ -48,7 +48,7 @@ public final class DoomedFiles {
      */
     public static void requireNoneIn(Draft draft) {
         // A register has no earlier refs by which to show that its files are in use.
-        List<Lineage> originals = draft.lineage().hasNoHistory() ? List.of() : new Originals(draft.lineage()).tables();
+        List<Lineage> originals = draft.isNew() ? List.of() : new Originals(draft.lineage()).tables();
         List<Lineage> expiring = Stream.concat(Stream.of(draft.lineage()), originals.stream())
                 .filter(table -> isPending(draft, keyOfTable(table)))
                 .toList();
