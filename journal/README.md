@@ -175,6 +175,7 @@ Each page records one decision: the problem, the options with their numbers, and
 ## Testing
 
 - [All tests from one queue](ci.md)
+- [A quicker CI](quick-ci.md)
 - [Simulating blocking code](simulation.md)
 - [Comparing with Iceberg's own library](differential-test.md)
 - [Fault tests: how they check, and what they found](fault-tests.md)
