@@ -9,6 +9,8 @@
   Where witnesses are missing (before an upgrade or a register, past 1,000 in a commit, under encryption), a number at or below the sink's last gets "cannot tell" if the sink cannot find that last commit.
 - **Rejected:** "cannot tell" for every number below the sink's highest. It fails the restore, and stops each job that counts from 1 again under a fixed id. A record of every file costs a row for each file, for good.
 - **Cost:** one more row for each Flink commit, or one for each file if it skips a number, and two look-ups a file. Not measured.
-- **Left, by reading:** a job that counts from 1 again, and whose first commit both holds a savepoint and has the number after the earlier job's last, gets only one witness.
+- **Too few witnesses:** a job that counts from 1 again, and whose first commit both holds a savepoint and has the number after the earlier job's last, gets only one. A test brought a deleted file back so, by both routes.
+  Nothing in that commit shows it, so 0.6.0 judges the restore: a number below the sink's last, while that commit is out of the sink's sight, gets "cannot tell" if storage dates a file before that commit. A new job's files are younger.
+  Appends now date their files on demand, as standard commits did. Where storage cannot list, refusing would stop every job that counts from 1 again, so that case is an expected failure (`soItIsIfStorageDoesNotDateThem`).
 - **Test:** `MisjudgedRerunsTest.aRestoreFromASavepointBringsNoDeletedRowsBack` and `FlinkSavepointsTest`, which send the sink's commits without Flink.
   Flink 2.1's version 1 sink ran the case once with each client, with `s3.delete-enabled=false` as on a managed table. Without the fix a deleted file came back. With it none did, and the job went on.

@@ -10,5 +10,7 @@
 | A rerun that validated from an expired snapshot threw `IllegalArgumentException` | The client asked for its run only after a cleanable failure | It asks after that one too | `aRerunThatValidatesFromAnExpiredSnapshotIsDone` |
 
 - **Cost:** Waybill's clients can no longer roll back past a run and make it again in one transaction: that gets 422, and takes two commits. So does the rerun of a run whose rollback had found nothing to undo.
-- **No fix is possible** for that last rerun from a stock client, which states no steps. Its first request was a plain append, so its second is exactly a deliberate redo, and lands.
+- **No fix seemed possible** for that last rerun from a stock client, which states no steps. Its first request was a plain append, so its second is exactly a deliberate redo, and landed.
+  [One rule for runs](../one-rule-for-runs.md) then gave up the redo in one request, so both get 422 (`RerunsTest.theRerunOfAStockWriterWhoseRollbackWasIdleDiscardsNothing`).
+  This page was not updated, and a later reading took the bug for open. `norDoesItOnceTheRunsRecordHasLapsed` was written to find a remainder.
 - **Left:** if such a run first calls `createBranch` at the head, its rerun names another snapshot there, and still gets 422. Nothing is applied.

@@ -7,10 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.waybill.protocol.Headers;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ExpireSnapshots;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sink commits checkpoint 1, takes savepoint 2, and commits that savepoint's files with those of checkpoint 3. */
 class FlinkSavepointsTest extends OnOneTable {
@@ -84,6 +88,39 @@ class FlinkSavepointsTest extends OnOneTable {
         deleteAndExpire();
 
         assertCannotTell(commit(sink(4, many.getLast())));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMMIT_TABLE", "APPEND"})
+    void aRestoreIsRefusedIfItsFilesLandedUnderTheNumberAfterAnEarlierJobsLast(Operation route) {
+        DataFile hidden = landASavepointOfAJobThatCountsFromOneAgain();
+        catalog.owner = catalog.newNodeThatLists(
+                catalog.ledger,
+                file -> catalog.ledger.now()
+                        - Duration.ofDays(file.equals(hidden.location()) ? 4 : 0)
+                                .toMillis());
+        Function<DataFile, Reply> checkpointTwo = file -> route == Operation.APPEND
+                ? call(route, appendOf(file).putPOJO("summary", checkpoint(2)))
+                : commit(sink(2, file));
+
+        assertCannotTell(checkpointTwo.apply(hidden));
+
+        assertThat(checkpointTwo.apply(file(table)).status()).as("a new job's").isEqualTo(200);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like a job that counts from 1 again", withExceptions = AssertionError.class)
+    void soItIsIfStorageDoesNotDateThem() {
+        assertCannotTell(commit(sink(2, landASavepointOfAJobThatCountsFromOneAgain())));
+    }
+
+    /** Returns the savepoint's file, days after it was deleted. Its commit seemed to hold one checkpoint, so it is no witness. */
+    private DataFile landASavepointOfAJobThatCountsFromOneAgain() {
+        DataFile ofTheSavepoint = file(table);
+        land(sink(4, file(table), ofTheSavepoint));
+        deleteAndExpire();
+        catalog.advance(Duration.ofDays(3));
+        return ofTheSavepoint;
     }
 
     private Prepared sink(int number, DataFile... files) {

@@ -754,6 +754,22 @@ class RerunsTest extends OnOneTable {
     }
 
     @Test
+    void norDoesItOnceTheRunsRecordHasLapsed() {
+        long good = lands(run(Engine.WRITER, 1));
+        long repaired = lands(run(Engine.WRITER, 2));
+        long later = lands(run(Engine.WRITER, 3));
+        Prepared rerun = Prepared.of(
+                        fresh(), t -> t.manageSnapshots().rollbackTo(good).commit())
+                .then(t -> append(t, Engine.WRITER, 2, MAIN));
+        fresh().expireSnapshots().expireSnapshotId(repaired).deleteWith(_ -> {}).commit();
+        catalog.advance(Duration.ofDays(3));
+
+        assertCannotTell(commit(rerun));
+
+        assertThat(fresh().currentSnapshot().snapshotId()).isEqualTo(later);
+    }
+
+    @Test
     void theRerunOfARunThatRolledBackThroughItsOwnBranchDiscardsNothing() {
         long good = lands(run(Engine.WRITER, 1));
         lands(run(Engine.WRITER, 2));

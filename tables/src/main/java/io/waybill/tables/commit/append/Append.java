@@ -116,7 +116,8 @@ public final class Append implements Change {
                 ? all
                 : filesOf(request.paths(), request.manifests(), manifests).added();
         all = read;
-        return new Addition.Files(read, Set.of());
+        return new Addition.Files(
+                read, Set.of(), new Once<>(() -> manifests.warehouse().firstWrittenAt(read)));
     }
 
     /** Files that are named outright, and those in whichever of these manifests can be read. */

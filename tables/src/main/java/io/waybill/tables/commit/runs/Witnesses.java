@@ -88,10 +88,20 @@ final class Witnesses {
                 && !candidates.isEmpty()
                 && checkpoint != Long.MAX_VALUE
                 && checkpoint <= last.number()
-                && checkpoint <= unwitnessed(last.number())
-                && SinkCheckpoints.isOutOfSight(last, table, headId)) {
+                && SinkCheckpoints.isOutOfSight(last, table, headId)
+                && (checkpoint <= unwitnessed(last.number()) || mayHaveLandedUnder(last))) {
             throw mayRepeat("Restore the job from a later checkpoint, or give a job without state a new id");
         }
+    }
+
+    /**
+     * A job that counts from 1 again can commit a savepoint's files under what seems to be the next number, and so with one
+     * witness. Such files are older than the sink's last commit, which those of yet another new job are not.
+     */
+    private boolean mayHaveLandedUnder(SinkCheckpoint last) {
+        long writtenAt =
+                checkpoint < last.number() ? commit.files().get().oldestMillis().get() : 0;
+        return writtenAt != 0 && writtenAt < last.atMillis();
     }
 
     /** Comes before the commit is recorded as its sink's last. */
