@@ -32,3 +32,6 @@ An entry is now always later than the last. While the log is 2 s ahead, each com
 | **For a beat, before any turn, slot or lock** | Chosen. The lead stops growing, whatever caused it. A plain append pays one comparison |
 
 A read as of now still lags by the lead, and the limits say so. The second test, `aTableWhoseLogIsFarAheadTakesOneCommitAMillisecondAndHoldsUpNoLoad`, holds a beat back and loads meanwhile.
+
+One run of each, with three nodes and the generator on eight cores of a shared machine that was out of CPU, so the times mean little. `hot-native-1000.json` landed 1,008 appends a second
+and nobody gave up. With 200 appends always in flight, successive 5 s took 926, 1,225, 1,126 and 1,003 a second: the slack was used, and then the beat held.
