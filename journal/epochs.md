@@ -16,7 +16,7 @@ afterwards whether another had run in its place. It went by storage's times of t
 ## The decision
 
 A cluster is the writer of an epoch, or a drill. Every restore takes one path (`Founding`): it builds its store aside, claims an epoch unless it is a drill, and only then lets the
-store appear. `StandIns`, the hash, `first-holder/` and the rule about later holders are gone. The records of deletions, holds, early keys, departures and revocations stay.
+store appear. `StandIns`, the hash, `first-holder/` and the rule about later holders are gone, and so is the guess that a cluster before its takeover may be a drill, for which its drops left no newest file. The records of deletions, holds, early keys, departures and revocations stay.
 
 Only the chosen options were built. The others were rejected by reasoning.
 
@@ -59,12 +59,25 @@ It assumes that a listing shows every write that has returned, and that clocks m
 
 `EpochsTest` runs three claimants in 500 seeded orders, with deaths and with any write landing again at any later time.
 
+## On real processes
+
+One run of each, on the local blob service:
+
+| Case | Result |
+| --- | --- |
+| Three nodes under load are suspended with writes to storage held back. A backup is restored, takes a key and stops. They resume | All three halt. Of 585 resends of the key, none got 200 |
+| The same, with their notice deleted before they resume | All 372 resends got 422, and so did a new key. After a takeover of 39 s, new keys landed on each node and the old one still got 422 |
+| A node of 0.5.0 runs, and this release restores its backup | Refused. With `--halt-running` the node halted. Gone back to, it refused the successor's key, and took commits after its takeover and its upgrade |
+| A drill of 0.5.0 is upgraded, or a cluster of this release is gone back to after a takeover by 0.5.0 | Each is a drill |
+
 ## What went wrong on the way
 
 - **Empty nodes halted.** Nodes whose disks were lost join their survivor's cluster by its id, and later follow its restore. Once a backup's restore wrote notices, they halted first.
   `EmptiedDisksTest` showed it. A restore from the archive had had the same flaw. A node now heeds a notice only once its log has an entry.
 - **One lease was not enough.** The first plan had the notice's lease stand for the epoch too. But the operator can delete the notice while a node sleeps, and that lease then never fails.
 - **A running node can see its end before its notice,** since it reads them apart. Had it recorded the gap then, it would have had nothing left to learn on coming back. It now reads the notice again first.
+- **The bound on keys lost its margin.** For a cluster that comes back it was first the ledger's time, since a drill refuses every key anyway. With the drill's refusal taken out to see tests fail, a key that was
+  1 s ahead landed again, as it would have on a node of 0.5.0 in the same cluster. The margin of 3 s is back.
 - **The row was first to be written by the restore.** Finding the claim at the first start instead needs no edit of the store, and also catches a warehouse that was changed in between.
 
 ## Costs, and what is left

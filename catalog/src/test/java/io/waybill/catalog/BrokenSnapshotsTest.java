@@ -457,7 +457,7 @@ class BrokenSnapshotsTest extends OnOneTable {
         assertThat(call(Operation.APPEND, appendOf(Lake.file(table))).status()).isEqualTo(503);
         catalog.advance(Duration.ofMinutes(1));
         catalog.ledger.sync().join();
-        catalog.owner = catalog.newNode(catalog.asRestored()); // A new epoch, as at a takeover.
+        catalog.owner = catalog.newNode(catalog.asRestored()); // A new doubt, as at a takeover.
 
         call(Operation.ACCEPT_TABLE, "");
         assertThat(catalog.load(NAME.name()).snapshot(broken.snapshotId())).isNull();

@@ -68,6 +68,10 @@ class KeysAfterATakeoverTest extends OnASharedWarehouse {
 
         old.comeBack();
 
+        // A node of 0.5.0 in the same cluster knows of no drill, and goes by the gap alone.
+        assertThat(Gap.in(old.ledger.rows())
+                        .covers(Keys.parse(lost.getFirst().caller().key())))
+                .isTrue();
         assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);
         old.takeOver(false);
         assertThat(lost).map(request -> old.send(request).status()).containsOnly(422);

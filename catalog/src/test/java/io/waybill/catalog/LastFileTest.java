@@ -18,7 +18,7 @@ import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -150,14 +150,14 @@ class LastFileTest extends OnOneTable {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DROP_TABLE", "UNREGISTER_TABLE"})
-    void theLastFileOutnumbersThoseOfFailedAndUndoneCommits(Operation leave) {
+    @CsvSource({"DROP_TABLE, false", "UNREGISTER_TABLE, false", "DROP_TABLE, true", "UNREGISTER_TABLE, true"})
+    void theLastFileOutnumbersThoseOfFailedAndUndoneCommits(Operation leave, boolean awaitsTakeover) {
         List<Long> all = append(3);
         table.refresh();
         failARollbackTo(all.getFirst());
         catalog.files.add(catalog.newestMetadataFile().replaceFirst("/metadata/\\d+", "/metadata/00070"));
         catalog.files.add(table.location() + "/metadata/00090-of-a-copy.metadata.json");
-        catalog.owner = catalog.newNodeThatLists(catalog.ledger, _ -> 0);
+        catalog.owner = catalog.newNodeThatLists(awaitsTakeover ? catalog.asRestored() : catalog.ledger, _ -> 0);
         Request request = catalog.request(leave, NAME.name(), "");
 
         String reply = TestCatalog.text(catalog.owner.handle(request));

@@ -165,8 +165,9 @@ class RandomSuccessionsTest extends OnASharedWarehouse {
             live.stop();
             Cluster earlier = replaced.remove(random.nextInt(replaced.size()));
             earlier.comeBack();
-            assertTakesNoCommit(earlier);
             assertServesNothingMissing(earlier);
+            earlier.runOn(); // For a moment the gap refuses new keys too.
+            assertTakesNoCommit(earlier);
             goOnWith(earlier);
         }
     }

@@ -30,7 +30,7 @@ public record Gap(long endMillis, long filesMillis, long keysMillis) {
     }
 
     /** The time before which no search for a table's files counts any more, or 0 if none is needed. */
-    public static long epochOf(Ledger ledger) {
+    public static long doubtOf(Ledger ledger) {
         return Math.max(ledger.restoredAtMillis(), in(ledger.rows()).filesMillis);
     }
 

@@ -1,8 +1,6 @@
 package io.waybill.catalog.owner;
 
 import com.google.common.collect.TreeMultimap;
-import io.waybill.ledger.Ledger;
-import io.waybill.ledger.Takeover;
 import io.waybill.tables.files.StorageException;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.state.Definition;
@@ -24,10 +22,7 @@ record NewestFiles(long number, Set<String> names) {
 
     static final NewestFiles NONE = new NewestFiles(0, Set.of());
 
-    static NewestFiles of(long tableId, Definition table, Ledger ledger, Warehouse warehouse) {
-        if (ledger.restoredAtMillis() != 0 && !Takeover.isRecorded(ledger)) {
-            return NONE; // This may be a drill, and the later files the live table's.
-        }
+    static NewestFiles of(long tableId, Definition table, Warehouse warehouse) {
         TreeMultimap<Long, String> found = TreeMultimap.create();
         try {
             warehouse.list(table.metadataDirectory() + "/", MAX_LISTED, file -> {

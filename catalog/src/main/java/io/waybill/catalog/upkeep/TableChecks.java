@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * for it, and the {@link Janitor} gets to the tables that nobody asks for.
  *
  * <p>A search passes if every snapshot is whole, and the table lies in the warehouse, outside which nothing can be found. It then removes lost statistics, replaces a lost metadata file, and records that
- * the table is checked, for all nodes and until the {@link Gap} has a new epoch. A search that does not pass leaves the table
+ * the table is checked, for all nodes and until the {@link Gap} casts a new doubt. A search that does not pass leaves the table
  * alone, so the files can still be brought back. Only on an operator's word does it expire {@link BrokenSnapshots}.
  */
 public final class TableChecks {
@@ -87,7 +87,7 @@ public final class TableChecks {
             .build();
 
     /** @param failure null if the table is checked */
-    private record Finding(long epoch, @Nullable Failure failure) {}
+    private record Finding(long doubt, @Nullable Failure failure) {}
 
     /** @param inHistory whether the refs are whole */
     private record Failure(long version, String missingFile, boolean inHistory, boolean isOutside) {
@@ -174,9 +174,9 @@ public final class TableChecks {
         if (tableId == null) {
             throw Names.noSuchTable(name);
         }
-        long epoch = Gap.epochOf(ledger);
+        long doubt = Gap.doubtOf(ledger);
         boolean wasAsked = CheckRow.isAboutHistory(transaction.get(CheckRow.key(tableId)));
-        transaction.put(CheckRow.key(tableId), wasAsked ? CheckRow.consented(epoch) : CheckRow.checked(epoch));
+        transaction.put(CheckRow.key(tableId), wasAsked ? CheckRow.consented(doubt) : CheckRow.checked(doubt));
         return Outcome.done();
     }
 
@@ -210,7 +210,7 @@ public final class TableChecks {
     }
 
     private void awaitChecks(List<Changed> tables, Function<String, RuntimeException> refusal) {
-        long epoch = Gap.epochOf(ledger);
+        long doubt = Gap.doubtOf(ledger);
         List<CompletableFuture<Finding>> searches =
                 tables.stream().map(this::currentFinding).toList();
         waits.whileWanted(
@@ -221,7 +221,7 @@ public final class TableChecks {
             Finding finding = Parallel.await(searches.get(i));
             if (finding.failure != null) {
                 throw refusal.apply(finding.failure.reason(tables.get(i).name()));
-            } else if (finding.epoch < epoch) {
+            } else if (finding.doubt < doubt) {
                 throw new UnavailableException("Another cluster may have deleted files of "
                         + tables.get(i).name() + " while they were searched. Try again");
             }
@@ -263,7 +263,7 @@ public final class TableChecks {
         Parallel.await(ledger.sync());
         Transaction basis = new Transaction(ledger.rows());
         byte[] row = basis.get(CheckRow.key(tableId));
-        Finding checked = new Finding(Gap.epochOf(ledger), null);
+        Finding checked = new Finding(Gap.doubtOf(ledger), null);
         if (CheckRow.isChecked(ledger, tableId)) {
             return checked;
         }
@@ -272,12 +272,12 @@ public final class TableChecks {
             throw new UnavailableException("The table has lost the name " + name + " before it was checked");
         }
         Failure known = failures.getIfPresent(tableId);
-        byte[] awaitingConsent = CheckRow.awaitingConsent(checked.epoch);
+        byte[] awaitingConsent = CheckRow.awaitingConsent(checked.doubt);
         if (known != null
                 && known.version == table.head().version()
                 && (!known.inHistory || Arrays.equals(row, awaitingConsent))
                 && (known.isOutside || !warehouse.exists(known.missingFile))) {
-            return new Finding(checked.epoch, known);
+            return new Finding(checked.doubt, known);
         }
         TableSearch search =
                 new TableSearch(warehouse, () -> !basis.conditions().stream().allMatch(it -> it.holds(ledger.rows())));
@@ -288,10 +288,10 @@ public final class TableChecks {
                     var _ = record(basis, tableId, CheckRow.unchecked(ledger.now()));
                     return null;
                 }
-                return new Finding(checked.epoch, fail(name, table, missing, false));
+                return new Finding(checked.doubt, fail(name, table, missing, false));
             }
             SequencedMap<Long, String> broken = search.brokenAmong(snapshots(table));
-            if (!broken.isEmpty() && CheckRow.wasServedUnsearched(row, checked.epoch)) {
+            if (!broken.isEmpty() && CheckRow.wasServedUnsearched(row, checked.doubt)) {
                 // It has not come back, so an upgrade must neither stop its writers nor cut its history.
                 LOG.warn(
                         "Table {} is still served, though {} of its older snapshots lack files such as {}",
@@ -300,15 +300,15 @@ public final class TableChecks {
                         MetadataJson.quote(broken.lastEntry().getValue()));
                 broken = Collections.emptySortedMap();
             }
-            if (!broken.isEmpty() && !Arrays.equals(row, CheckRow.consented(checked.epoch))) {
+            if (!broken.isEmpty() && !Arrays.equals(row, CheckRow.consented(checked.doubt))) {
                 return record(basis, tableId, awaitingConsent)
                         ? new Finding(
-                                checked.epoch,
+                                checked.doubt,
                                 fail(name, table, broken.lastEntry().getValue(), true))
                         : null;
             }
             return mend(name, table, broken.keySet(), lostStatistics(table, search), basis)
-                            && record(basis, tableId, CheckRow.checked(checked.epoch))
+                            && record(basis, tableId, CheckRow.checked(checked.doubt))
                     ? checked
                     : null;
         } catch (TableSearch.GaveUp _) {

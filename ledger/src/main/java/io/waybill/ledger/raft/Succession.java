@@ -44,6 +44,8 @@ final class Succession {
 
     private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
     private static final Duration LOOK_EVERY = Duration.ofSeconds(2);
+    /** How far a successor's last keys can lead the ledger's time without being early keys, since that lags after a start. */
+    private static final Duration LAST_KEYS_LEAD = EarlyKeys.TOLERANCE.plusSeconds(1);
 
     private enum Standing {
         WRITER,
@@ -230,7 +232,8 @@ final class Succession {
         List<Edit> edits = inheritance();
         edits.addAll(more);
         edits.add(epoch.put());
-        widenGap(ledger, gap -> lacksHistory ? gap.endingAt(now).losingKeysUntil(now) : gap, edits, isDue);
+        long keysUntil = epoch.isDrill() ? now + LAST_KEYS_LEAD.toMillis() : now; // A claim has waited instead.
+        widenGap(ledger, gap -> lacksHistory ? gap.endingAt(now).losingKeysUntil(keysUntil) : gap, edits, isDue);
         refreshStanding();
     }
 

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row that says whether a table's files have been searched since it came back. It holds the {@link Gap#epochOf epoch} in
+ * The row that says whether a table's files have been searched since it came back. It holds the {@link Gap#doubtOf doubt} after
  * which they were, so a restore or a takeover leaves every table unchecked without writing a row. An undrop or a register
  * writes a negative number. In a cluster that has had the warehouse to itself, a table without the row is checked.
  *
@@ -29,18 +29,18 @@ public final class CheckRow {
 
     public static boolean isChecked(Ledger ledger, long tableId) {
         byte[] row = ledger.rows().get(key(tableId));
-        long epoch = Gap.epochOf(ledger);
-        return row == null ? epoch == 0 : Arrays.equals(row, checked(epoch));
+        long doubt = Gap.doubtOf(ledger);
+        return row == null ? doubt == 0 : Arrays.equals(row, checked(doubt));
     }
 
-    /** @param epoch the one in which the search began */
-    public static byte[] checked(long epoch) {
-        return new Packer().fixed(epoch).flag(true).pack();
+    /** @param doubt the last before the search began */
+    public static byte[] checked(long doubt) {
+        return new Packer().fixed(doubt).flag(true).pack();
     }
 
-    /** Whether an earlier release has served the table in this epoch, having found its lists and manifests. */
-    public static boolean wasServedUnsearched(byte @Nullable [] row, long epoch) {
-        return Arrays.equals(row, Longs.toByteArray(epoch));
+    /** Whether an earlier release has served the table since this doubt, having found its lists and manifests. */
+    public static boolean wasServedUnsearched(byte @Nullable [] row, long doubt) {
+        return Arrays.equals(row, Longs.toByteArray(doubt));
     }
 
     /** @param sinceMillis tells this return from an earlier one, whose search must not count */
@@ -49,23 +49,23 @@ public final class CheckRow {
     }
 
     /** An unchecked table whose refs are whole, and whose search has stopped at an older snapshot that lacks a file. */
-    public static byte[] awaitingConsent(long epoch) {
-        return new Packer().fixed(ABOUT_HISTORY).fixed(epoch).tag('?').pack();
+    public static byte[] awaitingConsent(long doubt) {
+        return new Packer().fixed(ABOUT_HISTORY).fixed(doubt).tag('?').pack();
     }
 
     /** An unchecked table whose search may expire such snapshots. */
-    public static byte[] consented(long epoch) {
-        return new Packer().fixed(ABOUT_HISTORY).fixed(epoch).tag('!').pack();
+    public static byte[] consented(long doubt) {
+        return new Packer().fixed(ABOUT_HISTORY).fixed(doubt).tag('!').pack();
     }
 
-    /** Whether a row is one of those two, of any epoch. */
+    /** Whether a row is one of those two, after any doubt. */
     public static boolean isAboutHistory(byte @Nullable [] row) {
         return row != null && Longs.fromByteArray(row) == ABOUT_HISTORY;
     }
 
     /** False if every table is known to be checked. */
     public static boolean mayAnyBeUnchecked(Ledger ledger) {
-        return Gap.epochOf(ledger) != 0 || anyIsNegative(ledger.rows());
+        return Gap.doubtOf(ledger) != 0 || anyIsNegative(ledger.rows());
     }
 
     private static boolean anyIsNegative(Rows rows) {

@@ -68,7 +68,7 @@ public final class Import implements Change {
     private final List<SnapshotInfo> snapshots;
     private final boolean repaired;
     private final boolean acceptsLoss;
-    private final long epoch;
+    private final long doubt;
     private final ReadableBranches readable;
     private final BooleanSupplier isOutOfTime;
     private final Once<Optional<Losses>> losses = new Once<>(this::search);
@@ -99,7 +99,7 @@ public final class Import implements Change {
         this.warehouse = warehouse;
         this.locks = locks;
         this.readable = ReadableBranches.ofFile(warehouse);
-        this.epoch = Gap.epochOf(locks.ledger());
+        this.doubt = Gap.doubtOf(locks.ledger());
         this.snapshots = parentsFirst(metadata);
     }
 
@@ -202,9 +202,9 @@ public final class Import implements Change {
                     .rows()
                     .put(
                             CheckRow.key(draft.tableId()),
-                            acceptsLoss ? CheckRow.consented(epoch) : CheckRow.unchecked(draft.nowMillis()));
-        } else if (epoch != 0) {
-            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(epoch));
+                            acceptsLoss ? CheckRow.consented(doubt) : CheckRow.unchecked(draft.nowMillis()));
+        } else if (doubt != 0) {
+            draft.lineage().rows().put(CheckRow.key(draft.tableId()), CheckRow.checked(doubt));
         }
         if (file != null && differs) {
             draft.logMetadataFile(file, Math.min(metadata.lastUpdatedMillis(), draft.nowMillis()));
