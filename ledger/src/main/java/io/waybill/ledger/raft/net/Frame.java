@@ -102,17 +102,15 @@ public record Frame(int code, long call, long cluster, String from, String to, b
 
         @Override
         protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-            if (in.readableBytes() < PREAMBLE_BYTES + Integer.BYTES) {
+            ByteBuf next = in.slice();
+            String complaint = hasHeard ? DAMAGED : TOO_OLD;
+            checkState(next.readableBytes() < Integer.BYTES || next.getInt(0) == CHECKSUM_AT, complaint);
+            if (next.readableBytes() < PREAMBLE_BYTES + Integer.BYTES) {
                 return;
             }
-            ByteBuf next = in.slice();
             int length = next.getInt(PREAMBLE_BYTES);
-            checkState(
-                    next.getInt(0) == CHECKSUM_AT
-                            && next.getLong(LENGTH_AT) == length
-                            && checksum(next.nioBuffer(Integer.BYTES, CHECKSUM_AT - Integer.BYTES))
-                                    == next.getInt(CHECKSUM_AT),
-                    hasHeard ? DAMAGED : TOO_OLD);
+            int checksum = checksum(next.nioBuffer(Integer.BYTES, CHECKSUM_AT - Integer.BYTES));
+            checkState(next.getLong(LENGTH_AT) == length && next.getInt(CHECKSUM_AT) == checksum, complaint);
             hasHeard = true;
             checkState(length >= 0 && length <= MAX_BYTES, "A message of %s bytes is too long", length);
             if (in.readableBytes() >= PREAMBLE_BYTES + Integer.BYTES + length) {
