@@ -155,19 +155,28 @@ class DeleteReachTest {
         assertThatThrownBy(this::evolve).hasMessageContaining(REPARTITION);
     }
 
+    /** Its deletes reach every spec, but only until it restarts and takes the new one. */
     @Test
-    void aSpecChangesFreelyUnderDeletesThatReachEverySpec() {
+    void aSinkOfAnUnpartitionedTableCountsToo() {
         table.updateProperties().remove(REPARTITION).commit();
+        table.newRowDelta().addDeletes(catalog.newDeletes(old, false, 2)).commit();
         table.updateSpec().removeField("part").commit();
-        table.newRowDelta()
-                .addDeletes(deleteOf(7, table.spec()))
-                .addDeletes(catalog.newDeletes(old, false, 2))
-                .commit();
+        table.newRowDelta().addDeletes(deleteOf(7, table.spec())).commit();
 
-        evolve();
-        table.updateSpec().addField("part").commit();
+        assertThatThrownBy(this::evolve).hasMessageContaining(REPARTITION);
+    }
 
-        assertThat(table.spec().fields()).hasSize(2);
+    @Test
+    @ExpectedToFail("Each upsert would have to read the earlier specs' manifests, whose bounds prove no key")
+    void noDeleteMissesARowOfAnEarlierSpec() {
+        PartitionSpec newest = evolve();
+
+        Reply reply = send(Prepared.of(
+                        table,
+                        it -> it.newRowDelta().addDeletes(deleteOf(7, newest)).commit())
+                .request());
+
+        assertThat(reply.status() == 400 || !deletesOf(old).isEmpty()).isTrue();
     }
 
     @Test

@@ -1,6 +1,6 @@
 package io.waybill.tables.commit.schema;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.waybill.tables.Refusal;
 import io.waybill.tables.files.Warehouse;
 import io.waybill.tables.manifest.AvroFile;
@@ -12,13 +12,12 @@ import io.waybill.tables.state.SinkCheckpoint;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.TableMetadata;
 
 /**
- * An equality delete of a partitioned spec reaches only files of that spec, and a sink keeps the spec that it started
- * with. After a change of spec its upserts would double keys or be refused. The catalog cannot tell that a sink has
- * stopped, so such a change takes the owner's word.
+ * An equality delete of a partitioned spec reaches only files of that spec. After a change of spec, a sink that runs on
+ * misses the rows of the new one, and a sink that restarts misses those of the old one, even if that was unpartitioned.
+ * The catalog cannot tell that a sink has stopped, so such a change takes the owner's word.
  */
 final class SpecChanges {
     private static final String ALLOWED = "waybill.repartition.enabled";
@@ -48,8 +47,7 @@ final class SpecChanges {
     static void require(Draft draft, Definition before, LiveFiles files) {
         Definition table = draft.definition();
         TableMetadata after = table.metadata();
-        PartitionSpec left = before.metadata().spec();
-        if (left.specId() == after.defaultSpecId()
+        if (before.metadata().defaultSpecId() == after.defaultSpecId()
                 || after.formatVersion() == 1
                 || after.propertyAsBoolean(ALLOWED, false)) {
             return;
@@ -59,15 +57,12 @@ final class SpecChanges {
                 .map(ref -> draft.lineage().snapshot(ref.getValue().snapshotId()))
                 .flatMap(head -> files.readableManifestsOf(head, draft.lineage()).stream())
                 .toList();
-        Set<Integer> missing = Set.copyOf(
-                Maps.filterValues(after.specsById(), it -> it.isPartitioned() && it.specId() != after.defaultSpecId())
-                        .keySet());
-        if (files.find(new Deletes(missing), live, table).isPresent()
-                // A compaction may leave none of a sink's deletes to show its spec.
-                || (left.isPartitioned()
-                        && SinkCheckpoint.all(draft.lineage()).stream().anyMatch(SinkCheckpoint::hasUpserted)
-                        && files.find(new Deletes(after.specsById().keySet()), live, table)
-                                .isEmpty())) {
+        Set<Integer> own = Set.of(after.defaultSpecId());
+        Set<Integer> others = Set.copyOf(Sets.difference(after.specsById().keySet(), own));
+        // A compaction may leave none of a sink's deletes to show its spec.
+        if (files.find(new Deletes(others), live, table).isPresent()
+                || (SinkCheckpoint.all(draft.lineage()).stream().anyMatch(SinkCheckpoint::hasUpserted)
+                        && files.find(new Deletes(own), live, table).isEmpty())) {
             throw Refusal.badRequest(REFUSAL);
         }
     }
