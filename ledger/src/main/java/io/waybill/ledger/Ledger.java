@@ -92,6 +92,6 @@ public interface Ledger {
      */
     boolean isDrill();
 
-    /** False for a drill, and from a restore until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
+    /** False for a drill, and from a restore or the claim of an epoch until its {@link Takeover}. While it is, nothing in the warehouse may be deleted. */
     boolean mayDeleteFiles();
 }

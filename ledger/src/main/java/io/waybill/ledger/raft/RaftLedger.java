@@ -214,6 +214,7 @@ public final class RaftLedger implements Ledger, AutoCloseable {
     public boolean mayDeleteFiles() {
         return replication.fence.isOpen()
                 && replication.succession.isWriter()
+                && !replication.succession.keepsFiles()
                 && !replication.upgradeHold.isOwed()
                 && (restoredAtMillis() == 0 || Takeover.isRecorded(this));
     }

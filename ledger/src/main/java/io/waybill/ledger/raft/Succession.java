@@ -147,8 +147,17 @@ final class Succession {
                 ledger,
                 won.epoch(),
                 lacksHistory,
-                List.of(),
+                List.of(new Edit.Put(keepsFilesKey(), new byte[0])),
                 () -> epoch().number() < won.epoch().number());
+    }
+
+    /** Whether it has claimed an epoch since it last took over. Storage cannot tell, since it may name this cluster from then. */
+    boolean keepsFiles() {
+        return store.rows().get(keepsFilesKey()) != null;
+    }
+
+    private static byte[] keepsFilesKey() {
+        return Gap.prefix().tag('p').pack();
     }
 
     /** Lets the writer of an epoch delete files, other than those that any cluster's backups hold. */
@@ -156,6 +165,7 @@ final class Succession {
         watchDeletions(ledger);
         List<Edit> edits = new ArrayList<>(fromStorage(holds::inheritance));
         edits.addAll(Takeover.of(ledger).edits());
+        edits.add(new Edit.Delete(keepsFilesKey()));
         RaftLedger.await(ledger.propose(new Command(null, List.of(), edits)));
         fence.open();
     }

@@ -100,6 +100,28 @@ class OneWriterTest {
         assertThat(back.mayDeleteFiles()).isTrue();
     }
 
+    /** A successor that kept its files never became the one that storage names, so storage still names the old cluster. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClusterThatClaimsAnEpochDeletesNothingUntilItsNextTakeover(boolean hadTakenOver) {
+        if (hadTakenOver) {
+            old.node("n1").takeOver(false);
+        }
+        old.crash("n1");
+        TestCluster drill = restore(1, Fencing.NONE).startAll();
+        drill.node("n1").claimEpoch(false);
+        drill.crash("n1");
+        deleteNotices();
+        RaftLedger back = old.startAll().node("n1");
+
+        back.claimEpoch(false);
+
+        assertThat(back.isDrill()).isFalse();
+        assertThat(back.mayDeleteFiles()).isFalse();
+        back.takeOver(false);
+        assertThat(back.mayDeleteFiles()).isTrue();
+    }
+
     @Test
     void anEpochStaysEndedThoughALateWriteTakesTheListOfSuccessorsBack() {
         old.crash("n1");
