@@ -351,6 +351,7 @@ public final class Node implements AutoCloseable {
         return raft.sync()
                 .thenRun(() -> Optional.ofNullable(format.problem()).ifPresent(Node::halt))
                 .thenCompose(_ -> format.negotiateOnce(memberIds()))
+                .thenCompose(_ -> raft.sign())
                 .thenRun(this::readZones)
                 .thenCompose(_ -> seals.agreeWithCluster())
                 .thenCompose(_ -> archiveSeals.agreeWithCluster())

@@ -9,6 +9,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Multimap;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import com.google.common.primitives.Longs;
 import io.waybill.ledger.UnavailableException;
@@ -19,14 +20,12 @@ import io.waybill.ledger.raft.guard.Marks;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -86,9 +85,9 @@ final class Epochs implements Restore.Clusters {
      *
      * @param known the ids of clusters to halt even if they have left no mark here
      */
-    Won claim(long cluster, Collection<String> known) {
+    Won claim(long cluster, Iterable<String> known) {
         // Before the claim, so that a claimant which is paused later on halts no cluster that was restored meanwhile.
-        Set<String> others = new TreeSet<>(known);
+        Set<String> others = Sets.newTreeSet(known);
         for (MarkStore location : storage.locations()) {
             inStorage(() -> MarkListing.backgroundMarksIn(location)).forEach(mark -> others.add(clusterOf(mark)));
         }
@@ -207,10 +206,26 @@ final class Epochs implements Restore.Clusters {
     }
 
     private static void replaceIn(MarkStore location, String other, long successor) {
+        byte[] successors = successorsWith(successor, location, other);
+        write(location, REPLACED + other, Longs.toByteArray(successor));
+        write(location, SUCCESSORS + other, successors);
+    }
+
+    /**
+     * Brings a notice that a cluster has found in a further location to its first, the only one that its leases ask. The notice
+     * comes last, so that this is done again if it fails.
+     */
+    static void relay(MarkStore first, String replaced, long successor) {
+        if (first.readNumber(REPLACED + replaced).isEmpty()) {
+            write(first, SUCCESSORS + replaced, successorsWith(successor, first, replaced));
+            write(first, REPLACED + replaced, Longs.toByteArray(successor));
+        }
+    }
+
+    private static byte[] successorsWith(long successor, MarkStore location, String other) {
         List<String> successors = inStorage(() -> successorsIn(location, other));
         successors.add(DataDirectory.name(successor));
-        write(location, REPLACED + other, Longs.toByteArray(successor));
-        write(location, SUCCESSORS + other, String.join("\n", successors).getBytes(UTF_8));
+        return String.join("\n", successors).getBytes(UTF_8);
     }
 
     /** Releases before 0.5.0 wrote only the notice. */

@@ -3,6 +3,7 @@ package io.waybill.ledger.raft;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import io.waybill.ledger.Rows;
 import io.waybill.ledger.raft.archive.RestoreRequest.Fencing;
 import io.waybill.ledger.raft.guard.DataDirectory;
@@ -44,7 +45,7 @@ record Founding(RaftConfig config, Fencing fencing, long cluster, Epochs epochs)
     void claim(Rows restored, List<String> known) {
         config.restoreCheck().accept(restored);
         if (fencing != Fencing.NONE) {
-            var _ = epochs.claim(cluster, known);
+            var _ = epochs.claim(cluster, Iterables.concat(known, Forebears.in(restored)));
             // So that an old cluster to which the operator goes back deletes nothing before its own takeover.
             new TakeoverFence(config, () -> cluster, _ -> {}).open();
         }

@@ -7,6 +7,7 @@ import com.google.common.base.Throwables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.waybill.ledger.BackupHolds;
 import io.waybill.ledger.Command;
+import io.waybill.ledger.Edit;
 import io.waybill.ledger.KeyRecord;
 import io.waybill.ledger.Ledger;
 import io.waybill.ledger.Messenger;
@@ -203,6 +204,14 @@ public final class RaftLedger implements Ledger, AutoCloseable {
         }
         await(sync());
         return replication.succession.isDrill();
+    }
+
+    /** Leaves this cluster's id in its rows, so that a cluster which is restored from them halts it. Call it after a sync. */
+    public CompletableFuture<?> sign() {
+        Edit.Put signature = Forebears.signatureOf(directory.cluster());
+        return rows().get(signature.key()) == null
+                ? propose(new Command(null, List.of(), List.of(signature)))
+                : CompletableFuture.completedFuture(null);
     }
 
     /** The epoch that this node's rows name. Never waits for the network. */

@@ -140,7 +140,7 @@ final class Succession {
         if (!haltRunning) {
             epochs.requireOthersStopped(cluster.getAsLong());
         }
-        Epochs.Won won = epochs.claim(cluster.getAsLong(), List.of());
+        Epochs.Won won = epochs.claim(cluster.getAsLong(), Forebears.in(store.rows()));
         config.clock().sleep(EarlyKeys.TOLERANCE);
         boolean lacksHistory = won.hadOthers() || epoch().isDrill();
         enter(

@@ -8,6 +8,7 @@ import io.waybill.ledger.UnavailableException;
 import io.waybill.ledger.raft.engine.Engine;
 import io.waybill.ledger.raft.guard.DataDirectory;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -144,9 +145,18 @@ final class TakeoverFence {
 
     /** Halts the node if so. */
     private boolean isReplacedIn(MarkStore location) {
-        String notice = Epochs.REPLACED + DataDirectory.name(cluster.getAsLong());
-        if (location.readNumber(notice).isPresent()) {
+        String own = DataDirectory.name(cluster.getAsLong());
+        String notice = Epochs.REPLACED + own;
+        OptionalLong successor = location.readNumber(notice);
+        if (successor.isPresent()) {
             replaced = true;
+            try {
+                Epochs.relay(storage, own, successor.getAsLong());
+            } catch (RuntimeException e) {
+                LOG.warn(
+                        "Cannot note in the warehouse's first location that this cluster is replaced: {}",
+                        e.toString());
+            }
             halt.accept("A restored cluster has replaced this one, as _waybill/marks/" + notice
                     + " in the warehouse says. Use that cluster");
         }

@@ -122,6 +122,30 @@ class OneWriterTest {
         assertThat(back.mayDeleteFiles()).isTrue();
     }
 
+    /** The old cluster's marks are all in its first location, which is out of the restore's reach. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aClaimInAFurtherLocationAloneEndsTheBackupsCluster(boolean byADrill) {
+        old.node("n1").sign().join();
+        old.node("n1").backup(root.resolve("signed"));
+        old.crash("n1");
+        TestCluster next = new TestCluster(root.resolve("next"), 1, time);
+        clusters.add(next);
+        old.marks.further.add(next.marks);
+        RaftLedger.restore(root.resolve("signed"), byADrill ? Fencing.NONE : Fencing.IF_STOPPED, next.config("n1"));
+        next.startAll().node("n1").claimEpoch(false);
+        Command key = TestCluster.claim(1, time.instant());
+        assertThat(next.node("n1").propose(key).join()).isEqualTo(new Verdict.Applied());
+        next.crash("n1");
+
+        assertThatIllegalStateException().isThrownBy(() -> old.start("n1")).withMessageContaining("replaced");
+
+        deleteNotices();
+        next.marks.list("replaced/").forEach(next.marks::delete);
+        assertThat(old.start("n1").isDrill()).isTrue();
+        assertThat(old.node("n1").propose(key).join()).isEqualTo(new Verdict.Expired());
+    }
+
     @Test
     void anEpochStaysEndedThoughALateWriteTakesTheListOfSuccessorsBack() {
         old.crash("n1");
