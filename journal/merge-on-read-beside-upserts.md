@@ -8,7 +8,8 @@ The catalog had guessed what a statement saw from storage's file times. That mis
 
 ## The design
 
-1. `WriteModes` shows the three modes as merge-on-read on a table with a key, `write.upsert.enabled` or equality deletes. A statement then copies no row that it does not change.
+1. `WriteModes` shows the three modes as merge-on-read on a table with `write.upsert.enabled` or equality deletes. A statement then copies no row that it does not change.
+   Identifier fields counted too at first, which [broke Spark's changelog](bugs/keyed-table-loses-its-changelog.md).
 2. `UnseenDeletes` refuses the copies that are left, unless the snapshot proves by itself that its writer saw the deletes. Safety rests on this part alone. The first only spares users the refusal.
 
 `Arrivals`, its notes and up to 67 listings of storage for a commit are gone.
@@ -19,7 +20,7 @@ The catalog had guessed what a statement saw from storage's file times. That mis
 | --- | --- |
 | It removes a data file as new as the delete | Taken. The writer's scan had that file, and so all before it. An upsert adds a file with its delete's number, so an overwrite of a partition or of the table mostly has this |
 | It removes the delete file | Only if Iceberg's library would not have dropped it unasked. The library drops what is older than all remaining data, so an UPDATE of a table's only file removes a delete that it never saw. `CopiedRowsTest.norOneWhoseDeleteTheLibraryDropsAsObsolete` has that case |
-| Spark wrote it, and the table is merge-on-read, so it must be an `INSERT OVERWRITE` | Planned, and dropped. A table without a key becomes merge-on-read by its first equality delete, which may be the very one that a running UPDATE misses. `WriteModesTest` has that case |
+| Spark wrote it, and the table is merge-on-read, so it must be an `INSERT OVERWRITE` | Planned, and dropped. A table without that property becomes merge-on-read by its first equality delete, which may be the very one that a running UPDATE misses. `WriteModesTest` has that case |
 | The same, with a record of when the mode began | Not built. It needs a row, and wins back only a static overwrite whose last delete brought no row and stays |
 
 ## How a load knows of equality deletes
@@ -27,7 +28,7 @@ The catalog had guessed what a statement saw from storage's file times. That mis
 | Option | Verdict |
 | --- | --- |
 | Store a flag with the first such delete | Not built. Existing tables whose sink has stopped would never get it |
-| Search the summary of main's head for `total-equality-deletes` | Chosen. The bytes are in memory, so a load reads no row. Once a compaction has removed them all, a table without a key is copy-on-write again. A statement that then meets the sink is refused, and its rerun is merge-on-read |
+| Search the summary of main's head for `total-equality-deletes` | Chosen. The bytes are in memory, so a load reads no row. Once a compaction has removed them all, a table without `write.upsert.enabled` is copy-on-write again. A statement that then meets the sink is refused, and its rerun is merge-on-read |
 
 Deletes on a side branch alone change no default. The refusal holds there too.
 

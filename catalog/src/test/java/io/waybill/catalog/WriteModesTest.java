@@ -38,13 +38,15 @@ class WriteModesTest {
         assertThat(ShownProperties.ownOf(catalog.load("t"))).doesNotContainKeys(DELETE_MODE, UPDATE_MODE, MERGE_MODE);
     }
 
+    /** Spark's changelog pairs rows by the key, and cannot read a snapshot that has delete files. */
     @Test
-    void soDoesAKey() {
-        Table table = catalog.create("t", Map.of());
-        assertThat(modes()).isEqualTo(UNSET);
+    void aKeyDoesOnlyOnceRowsAreDeletedByIt() {
+        Table table = filled();
 
         table.updateSchema().setIdentifierFields("id").commit();
+        assertThat(modes()).isEqualTo(UNSET);
 
+        deleteByEquality(table);
         assertThat(modes()).isEqualTo(MERGE_ON_READ);
     }
 

@@ -14,6 +14,7 @@ import org.apache.iceberg.TableProperties;
 /**
  * Makes merge-on-read the default of a table that gets upserts. A copy-on-write statement would copy rows out of the reach
  * of a sink's equality deletes, and so is {@linkplain io.waybill.tables.commit.validation.UnseenDeletes refused} there.
+ * Identifier fields alone do not count. Spark's changelog pairs rows by them, and cannot read a snapshot with delete files.
  */
 public final class WriteModes {
     public static final ShownProperties MERGE_ON_READ = ShownProperties.NONE
@@ -31,8 +32,7 @@ public final class WriteModes {
     public ShownProperties of(TableState table) {
         TableMetadata metadata = table.definition().metadata();
         return metadata.formatVersion() >= 2
-                        && (!metadata.schema().identifierFieldIds().isEmpty()
-                                || metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
+                        && (metadata.propertyAsBoolean(TableProperties.UPSERT_ENABLED, false)
                                 || hasEqualityDeletes(table))
                 ? MERGE_ON_READ
                 : ShownProperties.NONE;
