@@ -1,0 +1,208 @@
+package io.waybill.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.waybill.catalog.MeteredNode.Cost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.IcebergBuild;
+import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.JsonUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * States what each kind of request costs a table's owner. Timings hide a change of a few percent, and these counts do not.
+ * When one falls, lower it here. The log lists each request's reads.
+ */
+class CommitCostTest {
+    private static final int WARM_UPS = 6;
+
+    /** The cheapest counts, since a request now and then does more: it takes a census, or its JVM loads a class. */
+    private static final int SAMPLES = Integer.getInteger("cost.samples", 6);
+
+    private final TestCatalog catalog = new TestCatalog();
+    private MeteredNode owner = new MeteredNode(catalog);
+    private Namespace namespace = TestCatalog.NAMESPACE;
+    private Shape shape;
+    private String token = "";
+
+    enum Shape {
+        PLAIN,
+        /** With 300 columns. */
+        WIDE,
+        /** Three namespaces deep, and managed by the outermost. */
+        MANAGED,
+        /** On a node that has never seen it. */
+        COLD
+    }
+
+    /** Each commit follows a load by its client. */
+    enum Kind {
+        OUR_APPEND,
+        OUR_LOAD,
+        STOCK_APPEND,
+        STOCK_LOAD,
+        ROW_DELTA,
+        OVERWRITE,
+        EXPIRY
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            # Table | Request      | Ledger reads | Edits | Storage reads | Storage writes | At most, KB
+            PLAIN   | OUR_APPEND   |           46 |     8 |             1 |              2 |         260
+            PLAIN   | OUR_LOAD     |           12 |     0 |             0 |              0 |          40
+            PLAIN   | STOCK_APPEND |           76 |     9 |             3 |              1 |         440
+            PLAIN   | STOCK_LOAD   |           12 |     0 |             0 |              0 |          25
+            PLAIN   | ROW_DELTA    |           75 |    10 |             5 |              1 |         555
+            PLAIN   | OVERWRITE    |           74 |    11 |             4 |              1 |         545
+            PLAIN   | EXPIRY       |           46 |    13 |             0 |              1 |         250
+            WIDE    | OUR_APPEND   |           46 |     8 |             1 |              2 |         385
+            WIDE    | STOCK_APPEND |           76 |     9 |             3 |              1 |         515
+            WIDE    | STOCK_LOAD   |           12 |     0 |             0 |              0 |          25
+            MANAGED | OUR_APPEND   |           48 |     8 |             1 |              2 |         265
+            MANAGED | STOCK_APPEND |          102 |     9 |             3 |              1 |         460
+            MANAGED | STOCK_LOAD   |           16 |     0 |             0 |              0 |          35
+            COLD    | OUR_APPEND   |           63 |     8 |             2 |              2 |         385
+            COLD    | STOCK_APPEND |           97 |     9 |             4 |              1 |         580
+            COLD    | STOCK_LOAD   |           23 |     0 |             0 |              0 |         115
+            """)
+    void aRequestCostsWhatIsStated(
+            Shape shape, Kind kind, int reads, int edits, int storageReads, int storageWrites, long kilobytes) {
+        this.shape = shape;
+        createTable();
+        List<Cost> samples = new ArrayList<>();
+        for (int i = 0; i < WARM_UPS + SAMPLES; i++) {
+            samples.add(perform(kind));
+        }
+        samples.subList(0, WARM_UPS).clear();
+        Cost cost = samples.stream()
+                .min(Comparator.comparingInt(it -> it.reads().size()))
+                .orElseThrow();
+        long least = samples.stream().mapToLong(Cost::bytes).min().orElseThrow() / 1000;
+        List<Integer> counts = List.of(cost.reads().size(), cost.edits(), cost.storageReads(), cost.storageWrites());
+
+        System.out.printf("%s %s: %s, %d KB%n", shape, kind, counts, least);
+        cost.reads().forEachEntry((read, times) -> System.out.printf("  %3d %s%n", times, read));
+        assertThat(counts).as("%s", cost.reads()).containsExactly(reads, edits, storageReads, storageWrites);
+        assertThat(least).as("KB allocated").isLessThanOrEqualTo(kilobytes);
+    }
+
+    private Cost perform(Kind kind) {
+        return switch (kind) {
+            case OUR_APPEND -> {
+                ourLoad();
+                coolDown();
+                yield ourAppend(catalog.newFile(0));
+            }
+            case OUR_LOAD -> {
+                ourAppend(catalog.newFile(0));
+                yield ourLoad();
+            }
+            case STOCK_APPEND -> stockAppend(catalog.newFile(0));
+            case STOCK_LOAD -> {
+                stockAppend(catalog.newFile(0));
+                coolDown();
+                yield stockLoad();
+            }
+            case ROW_DELTA -> {
+                DataFile file = catalog.newFile(0);
+                stockAppend(file);
+                yield stockCommit(table -> table.newRowDelta()
+                        .addRows(catalog.newFile(0))
+                        .addDeletes(catalog.newDeletes(file, false, 2))
+                        .commit());
+            }
+            case OVERWRITE -> {
+                DataFile file = catalog.newFile(0);
+                stockAppend(file);
+                yield stockCommit(table -> table.newOverwrite()
+                        .deleteFile(file)
+                        .addFile(catalog.newFile(0))
+                        .commit());
+            }
+            case EXPIRY -> {
+                stockAppend(catalog.newFile(0));
+                stockAppend(catalog.newFile(0));
+                yield stockCommit(table -> table.expireSnapshots()
+                        .expireSnapshotId(table.snapshots().iterator().next().snapshotId())
+                        .cleanExpiredFiles(false)
+                        .commit());
+            }
+        };
+    }
+
+    private void createTable() {
+        if (shape == Shape.MANAGED) {
+            send(Operation.UPDATE_NAMESPACE, "", Map.of(), "{\"updates\": {\"waybill.managed\": \"true\"}}");
+            send(Operation.CREATE_NAMESPACE, "", Map.of(), "{\"namespace\": [\"db\", \"a\"]}");
+            send(Operation.CREATE_NAMESPACE, "", Map.of(), "{\"namespace\": [\"db\", \"a\", \"b\"]}");
+            namespace = Namespace.of("db", "a", "b");
+        }
+        List<Types.NestedField> columns = new ArrayList<>(TestCatalog.SCHEMA.columns());
+        IntStream.rangeClosed(3, shape == Shape.WIDE ? 300 : 2)
+                .forEach(id -> columns.add(Types.NestedField.optional(id, "column_" + id, Types.StringType.get())));
+        ObjectNode body = JsonUtil.mapper().createObjectNode().put("name", "t");
+        body.set("schema", TestCatalog.json(SchemaParser.toJson(new Schema(columns))));
+        body.set("partition-spec", TestCatalog.json(PartitionSpecParser.toJson(TestCatalog.SPEC)));
+        send(Operation.CREATE_TABLE, "", Map.of(), body.toString());
+    }
+
+    private void coolDown() {
+        if (shape == Shape.COLD) {
+            owner = new MeteredNode(catalog);
+        }
+    }
+
+    private Cost ourLoad() {
+        Cost cost = send(Operation.LOAD_CHANGES, "t", Map.of("since", token, "max-snapshots", "1000"), "");
+        token = TestCatalog.json(cost.reply()).get("token").asText();
+        return cost;
+    }
+
+    private Cost ourAppend(DataFile file) {
+        return send(
+                Operation.APPEND,
+                "t",
+                Map.of("held", token),
+                TestCatalog.appendOf(file).toString());
+    }
+
+    private Cost stockLoad() {
+        return send(Operation.LOAD_TABLE, "t", Map.of("library", IcebergBuild.fullVersion()), "");
+    }
+
+    private Cost stockAppend(DataFile file) {
+        return stockCommit(table -> table.newFastAppend().appendFile(file).commit());
+    }
+
+    private Cost stockCommit(Consumer<Table> change) {
+        TableMetadata base = TestCatalog.metadata(stockLoad().reply());
+        String body = new Prepared(base, catalog.io).then(change).request().toString();
+        coolDown();
+        return send(Operation.COMMIT_TABLE, "t", Map.of("library", IcebergBuild.fullVersion()), body);
+    }
+
+    private Cost send(Operation operation, String name, Map<String, String> parameters, String body) {
+        Caller caller = catalog.caller("writer", operation.mutates() ? catalog.newKey() : null, null);
+        Cost cost = owner.serve(new Request(operation, namespace, name, parameters, body.getBytes(UTF_8), caller));
+        assertThat(cost.reply().status())
+                .as(() -> TestCatalog.text(cost.reply()))
+                .isEqualTo(200);
+        return cost;
+    }
+}
