@@ -12,3 +12,8 @@ Another client dropped `side` first, so the append began a new `side` on `main`,
 | Remember rewritten files for good | A row for every file that was ever compacted, against a case that takes a hand-written caller |
 | Excuse the doubled row in the checker | Every later snapshot of that branch would need the excuse too |
 | **Let the job pick no file whose rewrite is over a day old** | Chosen. It already avoided the like case of a rollback. No check changes, and files that were rewritten within the day are still picked |
+
+## A second fault of the model, on the same day
+
+Seed 13 with windows faulted a load's 422 after a restore. The table had lacked an old snapshot's list, so the refusal was true, but an expiry mended the table before the reply arrived.
+The checker judged every earlier version by whether the table was checked *now*. It now keeps that for each position of the log. The seed failed before that change and passed after it, on one commit of the product.

@@ -47,9 +47,7 @@ final class ReplyChecker {
             FRESH_READS.check(states.stream().anyMatch(state -> !state.tables().containsKey(name)), "%s exists", name);
             return;
         }
-        if (reply.status() == 422
-                && states.stream()
-                        .anyMatch(state -> truth.isDamaged(state.tables().get(name)))) {
+        if (reply.status() == 422 && truth.hasBeenDamaged(name, sentAt)) {
             return;
         }
         JsonNode body = Json.of(reply);

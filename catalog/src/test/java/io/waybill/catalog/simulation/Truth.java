@@ -1,7 +1,10 @@
 package io.waybill.catalog.simulation;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.toSet;
 
+import java.util.stream.IntStream;
+import java.util.Set;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.waybill.catalog.names.Names;
 import io.waybill.ledger.Command;
@@ -60,6 +63,9 @@ final class Truth {
 
     private final World world;
     private final List<State> states = new ArrayList<>(List.of(new State(Map.of(), List.of())));
+    /** By position of the log, the ids of the named tables that were checked. A restore changes that without an edit. */
+    private final List<Set<Long>> checked = new ArrayList<>(List.of(Set.of()));
+
     private final IdentityHashMap<Version, Made> made = new IdentityHashMap<>();
     private State now = states.getFirst();
     private Replica replica;
@@ -125,10 +131,19 @@ final class Truth {
 
     /** Whether a ref's snapshot lacks a file, or any does in a table that has just come back, so that it needs an operator. Null is no table. */
     boolean isDamaged(Version table) {
-        if (table == null) {
-            return false;
-        }
-        List<Snapshot> needed = isChecked(table)
+        return table != null && isDamaged(table, isChecked(table));
+    }
+
+    /** Whether the table with a name has needed an operator at any time since a position. */
+    boolean hasBeenDamaged(String name, int since) {
+        return IntStream.range(since, states.size()).anyMatch(index -> {
+            Version table = at(index).tables.get(name);
+            return table != null && isDamaged(table, checked.get(index).contains(table.id()));
+        });
+    }
+
+    private boolean isDamaged(Version table, boolean isChecked) {
+        List<Snapshot> needed = isChecked
                 ? table.metadata().refs().keySet().stream().map(table::head).toList()
                 : table.metadata().snapshots();
         return world.lake.missingFrom(table, needed).isPresent();
@@ -151,6 +166,7 @@ final class Truth {
         boolean applied = replica.apply(List.of(entry)).getFirst() instanceof Verdict.Applied && command != null;
         now = applied && !command.edits().isEmpty() ? read(before) : before;
         states.add(now);
+        checked.add(now.tables.values().stream().filter(this::isChecked).map(Version::id).collect(toSet()));
         if (applied) {
             listener.applied(command, before, now);
         }
